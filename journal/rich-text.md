@@ -89,3 +89,14 @@ The other models' cost is that of a few empty checks. `examples/model_cost`, whi
 - **Rejections.** 20,000 seeds passed with revocations. But an engine that rejects every fifth edit failed in seed 10: the model had popped the entry of a rejected undo, and the engine had not. A rejection now ends the history.
 - **The specification and the checker agreed on 6,000 histories,** but differed in 8 of 250,000. After sequential edits, restored text in the wrong position passed, because the exact rule left wrong text to the rules of plain text, which exempt restored atoms. It now reports that itself.
 - **An undo of an insertion directly after an undo of a deletion** could be made while a slow view still lacked the restored text, which the engine then removes too. Review found that, not a campaign: the reference engine shows its edits at once.
+
+## Rejections
+
+No correct engine of ours had a backend that rejects some edits and accepts later ones of the same author. An independent test wrote one, and found four wrong answers.
+
+| Case | Was | Now |
+| --- | --- | --- |
+| A rejected undo of a deletion takes effect | Passed 300 of 300 seeds, because the undo made its own deletion's atoms count as lost | It excuses only other edits |
+| A rejected mark takes effect under `marks_may_spread` | Passed 200 of 200 | It fails unless an accepted edit of that text follows, which may have copied the value. Recording every value that each author read would be exact, and was not built. |
+| Restored text is deleted again, and then the first undo is rejected | `partial_edit` for a correct engine | With `rejects_edits`, restored text is not removed again |
+| An edit refers to the copy that an undo made, and the deletion is rejected | `resurrected_value` or `missing_edit` for a correct engine | That copy counts as lost, as after a rejected undo |

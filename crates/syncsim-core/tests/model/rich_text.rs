@@ -4,6 +4,7 @@ use serde_json::json;
 use syncsim_core::contract::{ConflictPolicy, ConflictScope, Contract, EditKind};
 use syncsim_core::engine::Query;
 use syncsim_core::id::{ClientId, EditId, ItemId};
+use syncsim_core::ledger::Requirement;
 use syncsim_core::model::rich_text::{RichEdit, RichItem, RichTextModel};
 use syncsim_core::model::schema::{
     Collection, Field, FieldPolicy, FieldType, Schema, SchemaModel, SchemaProblem,
@@ -246,6 +247,48 @@ fn restored_text_is_not_removed_again_if_its_deletion_or_undo_may_be_rejected() 
         ));
         assert_eq!(edit.get("delete_text").is_some(), !rejects_edits, "{edit}");
     }
+}
+
+#[test]
+fn rejected_undo_of_a_deletion_must_not_restore_its_text() {
+    let mut harness = create_harness();
+    prepare_edit(&mut harness, 0, "delete_text(note.body)", "1a ");
+    assert_eq!(find_undone_edit(&mut harness, 0, "1b "), Some(EditId(2)));
+    harness.set_requirement(3, Requirement::Rejected);
+    let outcomes = ["1b ", "1a 1b "].map(|body| harness.get_outcome(&create_state(json!(body))));
+    assert_eq!(outcomes, ["pass", "model resurrected_value 2"]);
+}
+
+#[test]
+fn insertion_next_to_the_copy_of_a_rejected_deletion_may_be_lost() {
+    let mut harness = create_harness();
+    prepare_edit(&mut harness, 0, "delete_text(note.body)", "1a ");
+    assert_eq!(find_undone_edit(&mut harness, 0, ""), Some(EditId(2)));
+    prepare_edit(&mut harness, 0, "insert_text(note.body)", "1a ");
+    let state = create_state(json!("1a 1b "));
+    assert_ne!(harness.get_outcome(&state), "pass");
+    harness.set_requirement(2, Requirement::Rejected);
+    assert_eq!(harness.get_outcome(&state), "pass");
+}
+
+#[test]
+fn rejected_mark_must_be_absent_although_marks_may_spread() {
+    let mut collection = create_collection();
+    collection.fields[1].policy = Some(FieldPolicy::MarksMaySpread);
+    let contract = Contract::from_rich_text_schema(Schema::new([collection]).unwrap());
+    let mut harness = Harness::with_contract(&contract, &[]);
+    prepare_edit(&mut harness, 0, "create(note)", "");
+    prepare_edit(&mut harness, 0, "insert_text(note.body)", "");
+    let RichEdit::MarkText(mark) = prepare_edit(&mut harness, 0, "mark_text(note.body)", "1a 1b ")
+    else {
+        panic!("the text is not empty");
+    };
+    harness.set_requirement(2, Requirement::Rejected);
+    let marked_body = json!([{"text": "1a 1b ", "marks": {&mark.name: mark.value}}]);
+    let outcomes =
+        [json!("1a 1b "), marked_body].map(|body| harness.get_outcome(&create_state(body)));
+    assert_eq!(outcomes[0], "pass");
+    assert!(outcomes[1].ends_with("rejected_edit 2"), "{outcomes:?}");
 }
 
 #[test]

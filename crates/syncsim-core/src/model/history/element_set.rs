@@ -43,7 +43,7 @@ struct Undo {
 struct Undos {
     /// By the edit of the removal.
     by_removal: BTreeMap<EditId, Undo>,
-    /// The undos that have restored each element.
+    /// Each removal of an element that is undone, followed by its undo.
     by_element: BTreeMap<ElementIndex, Vec<EditId>>,
 }
 
@@ -152,7 +152,11 @@ impl ElementSet {
         let undos = self.undos.get_or_insert_default();
         undos.by_removal.insert(removal, Undo { edit, neighbors });
         for &element in elements {
-            undos.by_element.entry(element).or_default().push(edit);
+            undos
+                .by_element
+                .entry(element)
+                .or_default()
+                .extend([removal, edit]);
         }
         elements
     }
@@ -191,13 +195,19 @@ impl ElementSet {
             .is_some_and(|undos| undos.by_element.contains_key(&element))
     }
 
-    /// Returns true if an edit that refers to `element` may mean the copy from an undo that is lost.
+    /// Returns true if an edit that refers to `element` may mean the copy from an undo that is lost, or whose removal is.
     fn may_be_lost_copy(&self, element: ElementIndex, report: &Report<'_>) -> bool {
         let edits = self
             .undos
             .as_ref()
             .and_then(|undos| undos.by_element.get(&element));
         edits.is_some_and(|edits| edits.iter().any(|&edit| !report.is_required(edit)))
+    }
+
+    /// Returns true if the undo of `removal` is the only one that restores `element`.
+    fn is_restored_only_after(&self, removal: EditId, element: ElementIndex) -> bool {
+        let undos = self.undos.as_ref().zip(self.find_undo(removal));
+        undos.is_some_and(|(undos, undo)| undos.by_element[&element] == [removal, undo.edit])
     }
 
     /// Checks how often each element occurs in the final state.
@@ -471,9 +481,17 @@ impl ElementSet {
                 }
             }
             if let Some(element) = survivor {
+                // Its own undo is rejected, and has made no copy that it could refer to.
+                let may_miss_target = |element: &ElementIndex| {
+                    if self.is_restored_only_after(edit, *element) {
+                        statuses[self.get_insertion_index(*element)].may_be_lost
+                    } else {
+                        may_be_lost(element)
+                    }
+                };
                 // A removal that is lost as a whole explains the absence of none of its elements.
                 if self.may_lose_by_clock(edit, element, report)
-                    || removal.elements.iter().any(may_be_lost)
+                    || removal.elements.iter().any(may_miss_target)
                 {
                     continue;
                 }

@@ -325,10 +325,11 @@ impl<'a> MarkChecker<'a> {
         if atom.value.is_none() {
             return;
         }
-        let writer = self.edits.iter().rev().find(|edit| {
-            matches!(&edit.content, Content::Mark { name_index, value, .. }
-                if *name_index == atom.name_index && value.as_deref() == atom.value)
-        });
+        let writer = self
+            .edits
+            .iter()
+            .rev()
+            .find(|edit| atom.is_written_by(edit));
         match writer {
             None => report.add(FailureKind::UnknownValue, &[], || {
                 format!("{}, which no edit wrote", self.describe_value(atom))
@@ -337,8 +338,21 @@ impl<'a> MarkChecker<'a> {
                 let description = self.describe_value(atom);
                 format!("{description}, but that text is outside the range of each edit that wrote that value")
             }),
+            Some(writer) if self.is_only_from_rejected_edits(atom, report) => {
+                report.add(FailureKind::RejectedEdit, &[writer.edit], || {
+                    format!("{}, but {} was rejected", self.describe_value(atom), writer.edit)
+                });
+            }
             Some(_) => {}
         }
+    }
+
+    /// An accepted edit may copy a value that its author read. So each edit from the first writer on must be rejected.
+    fn is_only_from_rejected_edits(&self, atom: &AtomMark<'_, '_>, report: &Report<'_>) -> bool {
+        let edits = self.edits.iter();
+        edits
+            .skip_while(|edit| !atom.is_written_by(edit))
+            .all(|edit| report.is_rejected(edit.edit))
     }
 
     fn describe_mark(&self, atom: &AtomMark<'_, '_>) -> String {
@@ -365,6 +379,13 @@ struct AtomMark<'a, 't> {
     token: &'t str,
     name_index: usize,
     value: MarkValue<'a>,
+}
+
+impl AtomMark<'_, '_> {
+    fn is_written_by(&self, edit: &TextEdit) -> bool {
+        matches!(&edit.content, Content::Mark { name_index, value, .. }
+            if *name_index == self.name_index && value.as_deref() == self.value)
+    }
 }
 
 fn describe_mark_value(value: &MarkValue<'_>) -> String {

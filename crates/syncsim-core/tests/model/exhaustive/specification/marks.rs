@@ -34,7 +34,10 @@ impl TextRules<'_> {
                     .filter(|_| !allows_any_position)
                 {
                     Some(position) => self.allows_value(atom, position, name),
-                    None => !atom.marks.contains_key(name) || self.events.iter().any(is_writer),
+                    None => {
+                        let mut copiers = self.events.iter().skip_while(|event| !is_writer(event));
+                        !atom.marks.contains_key(name) || copiers.any(|event| !event.is_rejected())
+                    }
                 }
             })
         })

@@ -67,7 +67,7 @@ impl TextRules<'_> {
         self.is_insertion_lost(self.find_insertion(atom))
             || self
                 .list_restorations(atom)
-                .any(|(undo, _)| !undo.is_required())
+                .any(|(undo, deletion)| !undo.is_required() || !deletion.is_required())
     }
 
     /// Returns true if `atom` may be lost, or was inserted next to such an atom.
@@ -119,10 +119,17 @@ impl TextRules<'_> {
                             .chain(neighbors)
                             .any(|atom| self.may_be_lost(atom))
                 }
-                _ => !self
-                    .list_removed_atoms(edit)
-                    .into_iter()
-                    .any(|atom| self.may_be_lost(atom)),
+                _ => !self.list_removed_atoms(edit).into_iter().any(|atom| {
+                    // An edit does not refer to the copy that its own undo would make.
+                    let is_own = |(undo, deletion): (&TextEvent, &TextEvent)| {
+                        undo.is_rejected() && std::ptr::eq(deletion, event)
+                    };
+                    if self.list_restorations(atom).all(is_own) {
+                        self.is_insertion_lost(self.find_insertion(atom))
+                    } else {
+                        self.may_be_lost(atom)
+                    }
+                }),
             }
     }
 
