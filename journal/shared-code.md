@@ -100,6 +100,15 @@ It stopped at the variant's variables and at the host's module scope. Before the
 No expression of an engine yields the last group. An engine that replaces `Function.prototype.call`, or adds a proxy trap to the host's `Object.prototype`, could get some of them as `this` and write to them; that was not tested, and is not prevented.
 The snapshot does not cover the host's module scope, whose tables were reviewed by hand.
 
+**The cost.** These are the CPU seconds of Yjs's `release` seed 9003, with the three variants running at once on an overloaded machine. A full disk ended two of the 18 runs.
+The noise exceeds any effect of the stricter rules, and the gain remains.
+
+| Variant | Runs | Median (range) |
+| --- | --- | --- |
+| Shared, before the fix | 5 | 12.7 (11.0 to 13.9) |
+| Shared, after the fix | 6 | 12.1 (9.2 to 19.6) |
+| Separate contexts | 5 | 19.2 (13.7 to 19.9) |
+
 ## Options that lost
 
 | Option | Why |
@@ -201,5 +210,6 @@ it is ES5 inside a UMD factory, whose constructors get their methods by assignme
 ## What remains
 
 - A second independent search for leaks, before sharing is the default again.
+- Peak memory. For Evolu, the first suspect is the [discount of wasm memories](javascript-transport.md), which delays the collection of stopped clients. A comparison of three discounts exceeded its timeout, and gave no result.
 - Shared passes in the search for masked failures, as above.
 - The target. In profiles of the first 2,500 to 50,000 events of `release` seeds, the optimizing compiler has 7% to 28% of the samples, and the host 17% to 25%.
