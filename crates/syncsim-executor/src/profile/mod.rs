@@ -8,7 +8,10 @@ mod functions;
 
 use std::collections::{BTreeMap, HashMap};
 
+use syncsim_core::plan::Plan;
 use syncsim_core::result::{HarnessError, HarnessErrorReason, Outcome};
+use syncsim_core::stage::Stage;
+use syncsim_core::time::VirtualTime;
 use syncsim_process::manifest::is_process_build;
 use syncsim_runner::profile::{ProfileSample, ScriptProfile};
 use syncsim_runner::protocol::{TaskMessage, TaskSettings};
@@ -234,6 +237,26 @@ impl Executor {
             return Ok(());
         };
         Err(ExecutorError::InvalidInput(message.to_owned()))
+    }
+
+    /// Executes `plan` without its steps on both fork servers, whose start would otherwise be charged to the first
+    /// profile. That of a JavaScript build costs as much as a short seed.
+    pub fn warm_up_servers(
+        &mut self,
+        mut plan: Plan,
+        limits: ExecutionLimits,
+    ) -> Result<(), ExecutorError> {
+        plan.steps.clear();
+        plan.barrier = VirtualTime(0);
+        let settings = TaskSettings {
+            last_stage: Some(Stage::Plan),
+            ..create_settings(limits)
+        };
+        for _ in 0..2 {
+            self.session
+                .execute_to_end(PlanSource::Plan(&plan), settings, |_| {})?;
+        }
+        Ok(())
     }
 
     /// `resolver` must be that of this executor's build.

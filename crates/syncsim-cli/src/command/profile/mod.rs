@@ -42,9 +42,11 @@ pub fn run_profile(arguments: &ProfileArguments) -> CliResult<ExitStatus> {
     let take_seed = || seeds.lock().expect("no holder panics").next().map(Seed);
     let sums = Mutex::new(ProfileSums::default());
     // Each job keeps its runner and its symbol tables for all of its seeds.
-    let run_job = |_| -> CliResult<()> {
+    let profile_seeds = || -> CliResult<()> {
         let mut executor = start_executor(&build, containment_level)?;
         executor.check_profile_support()?;
+        let plan = executor.generate_plan(&scenario, first_seed)?;
+        executor.warm_up_servers(plan, limits)?;
         let mut resolver = FunctionResolver::new(&build)?;
         while let Some(seed) = take_seed() {
             let source = PlanSource::Seed(&scenario, seed);
@@ -53,6 +55,10 @@ pub fn run_profile(arguments: &ProfileArguments) -> CliResult<ExitStatus> {
             sums.add_seed(seed, result);
         }
         Ok(())
+    };
+    let run_job = |_| {
+        // After an error there is no report, so the other jobs begin no further seed.
+        profile_seeds().inspect_err(|_| _ = seeds.lock().expect("no holder panics").nth(usize::MAX))
     };
     let job_count = seed_count.min(arguments.jobs.get_count() as u64);
     (0..job_count).into_par_iter().try_for_each(run_job)?;
