@@ -12,29 +12,40 @@ use protocol::{Change, POLL_DURATION, Pull};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout_at};
 use tokio_postgres::types::ToSql;
-use tokio_postgres::{Client, Config, NoTls, Row};
+use tokio_postgres::{Client, Config, NoTls, Row, Statement};
 
 const RECONNECT_DELAY: Duration = Duration::from_secs(10);
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(10);
+const PUSH_QUERY: &str = "SELECT push($1)";
+const PULL_QUERY: &str =
+    "SELECT * FROM changes WHERE sequence > $1 AND notebook = ANY($2) ORDER BY sequence";
+
+/// A connection with its prepared statements. A query that is given as text is prepared again each time.
+struct Database {
+    client: Client,
+    push_statement: Statement,
+    pull_statement: Statement,
+}
 
 #[derive(Clone)]
 struct Api {
     /// The connection, if there is one. Each notification counts as a change of it.
-    database: watch::Sender<Option<Arc<Client>>>,
+    database: watch::Sender<Option<Arc<Database>>>,
 }
 
 impl Api {
     async fn run_query(
         &self,
-        query: &str,
+        get_statement: fn(&Database) -> &Statement,
         parameters: &[&(dyn ToSql + Sync)],
     ) -> Result<Vec<Row>, StatusCode> {
-        let client = self
+        let database = self
             .database
             .borrow()
             .clone()
             .ok_or(StatusCode::SERVICE_UNAVAILABLE)?;
-        client.query(query, parameters).await.map_err(|error| {
+        let query = database.client.query(get_statement(&database), parameters);
+        query.await.map_err(|error| {
             eprintln!("database error: {error:?}");
             StatusCode::SERVICE_UNAVAILABLE
         })
@@ -44,7 +55,12 @@ impl Api {
         let (client, mut connection) = config.connect(NoTls).await?;
         let listen = async {
             client.batch_execute("LISTEN commits").await?;
-            self.database.send_replace(Some(Arc::new(client)));
+            let database = Database {
+                push_statement: client.prepare(PUSH_QUERY).await?,
+                pull_statement: client.prepare(PULL_QUERY).await?,
+                client,
+            };
+            self.database.send_replace(Some(Arc::new(database)));
             Ok(())
         };
         let forward_notifications = async {
@@ -66,7 +82,7 @@ async fn handle_push(
     Json(changes): Json<Vec<Change>>,
 ) -> Result<(), StatusCode> {
     let changes = serde_json::json!(changes).to_string();
-    api.run_query("SELECT push($1)", &[&changes])
+    api.run_query(|database| &database.push_statement, &[&changes])
         .await
         .map(drop)
 }
@@ -77,8 +93,6 @@ async fn handle_pull(
 ) -> Result<Json<Vec<(i64, Change)>>, StatusCode> {
     let deadline = Instant::now() + POLL_DURATION;
     let mut commits = api.database.subscribe();
-    let query =
-        "SELECT * FROM changes WHERE sequence > $1 AND notebook = ANY($2) ORDER BY sequence";
     let convert_row = |row: &Row| {
         let change = Change {
             id: row.get("id"),
@@ -89,7 +103,10 @@ async fn handle_pull(
     };
     loop {
         let rows = api
-            .run_query(query, &[&pull.cursor, &pull.notebooks])
+            .run_query(
+                |database| &database.pull_statement,
+                &[&pull.cursor, &pull.notebooks],
+            )
             .await?;
         if !rows.is_empty() || timeout_at(deadline, commits.changed()).await.is_err() {
             return Ok(Json(rows.iter().map(convert_row).collect()));
