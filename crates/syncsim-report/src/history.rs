@@ -42,6 +42,8 @@ pub struct HistoryCampaign {
     pub labels: BTreeMap<String, String>,
     pub submitted_at: String,
     pub summary: SummaryState,
+    /// Whether the farm keeps only the summary and its examples.
+    pub expired: bool,
     /// Like `exit_status`, it is `None` while the summary is pending.
     pub build: Option<String>,
     pub exit_status: Option<u8>,
@@ -168,6 +170,8 @@ impl HistoryCampaign {
             None => "unknown".to_owned(),
         };
         match self.summary {
+            SummaryState::Current if self.expired => format!("{result}, expired"),
+            SummaryState::Revised if self.expired => format!("{result}, expired and revised"),
             SummaryState::Revised => format!("{result}, revised"),
             _ => result,
         }

@@ -12,6 +12,7 @@ pub(crate) struct Metrics {
     pub leaderships: Counter,
     pub snapshot_downloads: Counter,
     pub estimated_campaigns: Counter,
+    pub expired_campaigns: Counter,
     pub commit_seconds: Histogram,
     requests: Family<[(&'static str, &'static str); 1], Counter>,
 }
@@ -23,6 +24,7 @@ impl Default for Metrics {
             leaderships: Counter::default(),
             snapshot_downloads: Counter::default(),
             estimated_campaigns: Counter::default(),
+            expired_campaigns: Counter::default(),
             commit_seconds: Histogram::new(exponential_buckets(0.001, 2.0, 14)),
             requests: Family::default(),
         }
@@ -63,6 +65,11 @@ impl Metrics {
                 "estimated_campaigns",
                 "Campaigns whose plan sizes this process has estimated",
                 &self.estimated_campaigns,
+            ),
+            (
+                "expired_campaigns",
+                "Campaigns that this process has expired as the leader",
+                &self.expired_campaigns,
             ),
         ] {
             registry.register(name, help, counter.clone());

@@ -13,6 +13,9 @@ pub struct Settings {
     pub log_cache_bytes: u64,
     pub state_cache_bytes: usize,
     pub snapshot_chunk_bytes: usize,
+    /// The most rows that one command removes, so that a deletion does not delay other entries. It decides
+    /// what the rows are after that command, so all nodes must have the same value.
+    pub max_removal_count: usize,
     /// The state file is rewritten only if that frees at least this much.
     pub min_reclaimed_bytes: u64,
     /// Whether the node's previous run was stopped on purpose. Its workers may have been too, so
@@ -32,6 +35,7 @@ impl Default for Settings {
             log_cache_bytes: 32 << 20,
             state_cache_bytes: 256 << 20,
             snapshot_chunk_bytes: 2 << 20,
+            max_removal_count: 2048,
             min_reclaimed_bytes: 256 << 10,
             follows_orderly_stop: false,
             wall_clock: SystemTime::now,

@@ -10,7 +10,7 @@ use syncsim_farm::encoding::ProtocolVersion;
 use syncsim_farm::id::{CampaignId, SeedRange};
 use syncsim_farm::identity::Identity;
 use syncsim_farm::message::{
-    BuildKey, CampaignDuration, CampaignSpec, CampaignState, GateSubmission, Request,
+    BuildKey, CampaignDuration, CampaignSpec, CampaignState, FarmError, GateSubmission, Request,
 };
 use syncsim_runner::{BuildDigest, ExecutionLimits};
 use tokio::time::{Instant, sleep};
@@ -76,7 +76,9 @@ impl Team {
                         (state == CampaignState::Canceled).into(),
                     );
                 }
-                7..10 if self.uses_gates => self.add_gate(campaign).await?,
+                7..10 if self.uses_gates => {
+                    self.allow_expiry(campaign, self.add_gate(campaign)).await?;
+                }
                 _ => {
                     let first = status.spec.seeds.first;
                     let max_count = 1000;
@@ -85,11 +87,33 @@ impl Team {
                         first,
                         max_count,
                     };
-                    self.client.call_leader(&request).await?;
+                    self.allow_expiry(campaign, self.client.call_leader(&request))
+                        .await?;
                 }
             }
         }
         Ok(())
+    }
+
+    /// Returns `None` if `call` is refused and `campaign` has expired.
+    pub async fn allow_expiry<T>(
+        &self,
+        campaign: CampaignId,
+        call: impl Future<Output = Result<T, ClientError>>,
+    ) -> Result<Option<T>, ClientError> {
+        let result = call.await;
+        if matches!(result, Err(ClientError::Farm(FarmError::InvalidRequest(_))))
+            && self
+                .client
+                .get_campaign(campaign)
+                .await?
+                .overview
+                .is_expired()
+        {
+            self.world.history.count_event("expired_read");
+            return Ok(None);
+        }
+        result.map(Some)
     }
 
     pub async fn submit_campaign(&mut self) -> Result<(), ClientError> {

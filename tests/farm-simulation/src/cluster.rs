@@ -230,6 +230,7 @@ impl Machine {
             },
             admission: AdmissionConfig::default(),
             scheduler: SchedulerConfig::default(),
+            retention: world.get_retention_policy(),
             settings: draw_settings(world),
             disk: Arc::new(self.open_disk(world, process.clone())),
             transport: Arc::new(PeerEndpoint {
@@ -333,6 +334,11 @@ fn draw_settings(world: &World) -> Settings {
         log_cache_bytes: random.choose(&[0, 1024, 1 << 20]),
         state_cache_bytes: 1 << 20,
         snapshot_chunk_bytes: random.choose(&[1024, 1 << 20]),
+        // With a policy, an expiry takes several commands, between which faults can fall.
+        max_removal_count: match world.get_retention_policy() {
+            Some(_) => 8,
+            None => Settings::default().max_removal_count,
+        },
         min_reclaimed_bytes: 1,
         follows_orderly_stop: false,
         wall_clock: std::time::SystemTime::now,

@@ -8,7 +8,8 @@ use syncsim_farm::client::{CampaignExport, ClientError};
 use syncsim_farm::id::CampaignId;
 use syncsim_farm::identity::Identity;
 use syncsim_farm::message::{
-    CampaignState, CampaignStatus, FarmError, NodeRole, Request, ShrinkState,
+    CampaignState, CampaignStatus, CampaignSummary, FarmError, HistoryEntry, NodeRole, Request,
+    ShrinkState,
 };
 use syncsim_farm::verdict::Verdict;
 use tokio::time::sleep;
@@ -21,7 +22,7 @@ use crate::world::World;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 
-type CheckResult = Result<(), Box<dyn std::error::Error>>;
+pub type CheckResult = Result<(), Box<dyn std::error::Error>>;
 
 /// Waits for the team's campaigns and checks their exports. The history checks each verdict.
 pub async fn check_team(world: &World, team: &Team, machines: &[Arc<Machine>]) -> CheckResult {
@@ -31,12 +32,18 @@ pub async fn check_team(world: &World, team: &Team, machines: &[Arc<Machine>]) -
         }
     }
     for &campaign in &team.campaigns {
-        let export = team.client.export_campaign(campaign).await?;
+        let export = team.client.export_campaign(campaign);
+        let Some(export) = team.allow_expiry(campaign, export).await? else {
+            continue;
+        };
         check_export(campaign, &export)?;
         code_sharing::check_export(&export)
             .map_err(|message| format!("campaign {campaign}: {message}"))?;
         for gate in &export.status.gates {
-            let gate_export = team.client.export_gate(campaign, gate.index).await?;
+            let gate_export = team.client.export_gate(campaign, gate.index);
+            let Some(gate_export) = team.allow_expiry(campaign, gate_export).await? else {
+                continue;
+            };
             check_gate(&world.history, &export, &gate_export).map_err(|message| {
                 format!("campaign {campaign}, gate {}: {message}", gate.index)
             })?;
@@ -58,6 +65,10 @@ pub async fn check_team(world: &World, team: &Team, machines: &[Arc<Machine>]) -
         ] {
             world.history.add_to_count(name, count);
         }
+        if world.get_retention_policy().is_some() {
+            // `check_expiry` reads the builds that must stay.
+            continue;
+        }
         let build = export.status.spec.build;
         let blobs = team.client.download_blobs(build).await?;
         for (machine, blob) in machines
@@ -75,6 +86,51 @@ pub async fn check_team(world: &World, team: &Team, machines: &[Arc<Machine>]) -
         }
     }
     Ok(())
+}
+
+/// Waits until each of the team's campaigns has expired, and reads what must be left of it.
+pub async fn check_expiry(world: &World, team: &Team) -> CheckResult {
+    for &campaign in &team.campaigns {
+        while !team
+            .client
+            .get_campaign(campaign)
+            .await?
+            .overview
+            .is_expired()
+        {
+            sleep(POLL_INTERVAL).await;
+        }
+        let entry = check_expired_campaign(team, campaign).await?;
+        let is_revised = entry.overview.is_revised_after_expiry();
+        world.history.count_event(if is_revised {
+            "revised_expiry"
+        } else {
+            "expiry"
+        });
+    }
+    Ok(())
+}
+
+/// Checks that an expired campaign has its summary, and the example and build of each problem.
+pub async fn check_expired_campaign(
+    team: &Team,
+    campaign: CampaignId,
+) -> Result<HistoryEntry, Box<dyn std::error::Error>> {
+    let entry = team.client.get_summary(campaign).await?;
+    let is_valid = |summary: &&CampaignSummary| {
+        summary.counts == entry.overview.counts
+            && entry.is_current != entry.overview.is_revised_after_expiry()
+    };
+    let Some(summary) = entry.summary.as_ref().filter(is_valid) else {
+        return Err(format!("an expired campaign lacks its summary: {entry:?}").into());
+    };
+    for problem in &summary.problems {
+        team.client
+            .get_problem_example(campaign, problem.id)
+            .await?;
+        team.client.download_blobs(summary.build).await?;
+    }
+    Ok(entry)
 }
 
 fn has_all_work_ended(status: &CampaignStatus) -> bool {

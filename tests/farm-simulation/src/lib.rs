@@ -27,6 +27,7 @@ mod task_queue;
 mod verdict_time;
 mod worker;
 mod world;
+mod year;
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
@@ -36,6 +37,7 @@ use std::sync::{Mutex, Once};
 use std::time::Duration;
 
 use futures_util::future::{try_join, try_join_all};
+use syncsim_farm::config::RetentionPolicy;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::client::Team;
@@ -171,6 +173,16 @@ pub fn run_seed_with_code_sharing(seed: u64) -> RunReport {
     run_and_report(seed, None, Workload::CodeSharing)
 }
 
+/// Like [`run_seed_with_gates`], while every campaign expires a second after its last use.
+pub fn run_seed_with_expiry(seed: u64, has_faulty_machine: bool) -> RunReport {
+    run_and_report(seed, None, Workload::Expiry { has_faulty_machine })
+}
+
+/// Runs a campaign in each of 365 nights on bounded disks, with power losses, a backup and its restore.
+pub fn run_year(seed: u64, has_policy: bool) -> RunReport {
+    run_and_report(seed, None, Workload::Year { has_policy })
+}
+
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Workload {
     CodeSharing,
@@ -178,6 +190,8 @@ enum Workload {
     FaultyMachine,
     TaskQueues,
     Durations,
+    Expiry { has_faulty_machine: bool },
+    Year { has_policy: bool },
     Gates { has_faulty_machine: bool },
 }
 
@@ -283,10 +297,18 @@ async fn wait_for_violation(world: &World) {
 }
 
 async fn run_farm(world: &World, workload: Workload) -> Result<(), Box<dyn std::error::Error>> {
+    if let Workload::Year { has_policy } = workload {
+        return year::run_year(world, has_policy).await;
+    }
+    let has_expiry = matches!(workload, Workload::Expiry { .. });
+    if has_expiry {
+        world.set_retention_policy(RetentionPolicy::new(0, None));
+    }
     let mut farm = FaultInjector::start_farm(world);
     let mut teams = ["first", "second"].map(|name| Team::new(world, name));
     for team in &mut teams {
-        team.uses_gates = matches!(workload, Workload::Gates { .. } | Workload::Durations);
+        team.uses_gates =
+            has_expiry || matches!(workload, Workload::Gates { .. } | Workload::Durations);
         team.uses_durations = workload == Workload::Durations;
         team.shares_code = workload == Workload::CodeSharing;
     }
@@ -297,6 +319,9 @@ async fn run_farm(world: &World, workload: Workload) -> Result<(), Box<dyn std::
             workload,
             Workload::FaultyMachine
                 | Workload::Gates {
+                    has_faulty_machine: true
+                }
+                | Workload::Expiry {
                     has_faulty_machine: true
                 }
         ) {
@@ -318,6 +343,10 @@ async fn run_farm(world: &World, workload: Workload) -> Result<(), Box<dyn std::
         result.map_err(|_| {
             farm.describe_timeout("a campaign does not end, or a node lacks its build")
         })??;
+    }
+    for team in teams.iter().filter(|_| has_expiry) {
+        let result = timeout(COMPLETION_TIMEOUT, final_check::check_expiry(world, team)).await;
+        result.map_err(|_| farm.describe_timeout("a campaign does not expire"))??;
     }
     let result = timeout(
         COMPLETION_TIMEOUT,

@@ -84,6 +84,10 @@ impl WorkerPool {
         *process = start_worker(&self.world, process.get_host(), POOL_PROFILE);
     }
 
+    pub fn kill_workers(&self) {
+        self.processes.iter().for_each(Process::kill);
+    }
+
     pub fn pause_worker(&self, duration: Duration) {
         self.world.random.choose(&self.processes).pause(duration);
     }

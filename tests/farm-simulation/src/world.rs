@@ -1,9 +1,10 @@
 //! What all parts of one run share.
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, Mutex};
 
 use syncsim_farm::client::FarmClient;
+use syncsim_farm::config::RetentionPolicy;
 use syncsim_farm::id::ClusterId;
 use syncsim_farm::identity::Identity;
 use tokio::time::Instant;
@@ -24,6 +25,8 @@ pub struct World {
     pub random: Random,
     pub network: Network,
     pub history: History,
+    /// That of the store nodes that start from now on.
+    retention_policy: Arc<Mutex<Option<RetentionPolicy>>>,
     host_count: Arc<AtomicU64>,
 }
 
@@ -40,8 +43,20 @@ impl World {
             network,
             random,
             history: History::new(),
+            retention_policy: Arc::default(),
             host_count: Arc::default(),
         }
+    }
+
+    /// Replaces `min_idle_time` by its minimum, so that expiry competes with the workload.
+    pub fn set_retention_policy(&self, mut policy: RetentionPolicy) {
+        policy.min_idle_time = std::time::Duration::from_secs(1);
+        *self.retention_policy.lock().unwrap() = Some(policy);
+        self.history.allow_expiry();
+    }
+
+    pub fn get_retention_policy(&self) -> Option<RetentionPolicy> {
+        self.retention_policy.lock().unwrap().clone()
     }
 
     pub fn allocate_host(&self) -> Host {

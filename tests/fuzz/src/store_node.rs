@@ -96,6 +96,7 @@ pub async fn open_node(
         generation: 1,
         admission: Default::default(),
         scheduler: Default::default(),
+        retention: None,
         settings: Settings {
             checkpoint_interval: Duration::ZERO,
             retained_log_bytes: 0,

@@ -1,14 +1,18 @@
 //! Store processes on loopback, in a temporary directory.
 
 use std::fs;
+use std::fs::File;
+use std::io::Write;
 use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use rustix::fs::{Advice, fadvise};
 use syncsim_farm::authority::Authority;
 use syncsim_farm::client::FarmClient;
 use syncsim_farm::config::{
-    ClientConfig, ConfigFile, FarmDirectory, FarmOptions, StoreConfig, find_free_loopback_addresses,
+    ClientConfig, ConfigFile, FarmDirectory, FarmOptions, RetentionPolicy, StoreConfig,
+    find_free_loopback_addresses,
 };
 use syncsim_farm::id::StoreId;
 use syncsim_farm::identity::{Identity, TeamName};
@@ -46,6 +50,13 @@ fn load_client(config_path: PathBuf) -> Result<FarmClient> {
 
 impl Cluster {
     pub async fn start(arguments: &ClusterArguments) -> Result<Self> {
+        Self::start_with_policy(arguments, None).await
+    }
+
+    pub async fn start_with_policy(
+        arguments: &ClusterArguments,
+        policy: Option<RetentionPolicy>,
+    ) -> Result<Self> {
         let temporary_directory = tempfile::tempdir_in(&arguments.directory)?;
         let directory = FarmDirectory::new(temporary_directory.path());
         let ids = 1..=arguments.store_count;
@@ -61,7 +72,10 @@ impl Cluster {
             _temporary_directory: temporary_directory,
         };
         for id in ids {
-            syncsim_store::initialize_store(&cluster.load_config(id)?)?;
+            let mut config = cluster.load_config(id)?;
+            config.retention.clone_from(&policy);
+            config.save(&cluster.directory.get_store_config_path(id))?;
+            syncsim_store::initialize_store(&config)?;
             cluster.start_node(id)?;
         }
         cluster.find_leader().await?;
@@ -121,6 +135,20 @@ impl Cluster {
             root.join("authority"),
             directory.get_root().join("authority"),
         )?)
+    }
+
+    /// Stops the clock of each running node at the start of a day.
+    pub fn set_date(&self, unix_day: u64) -> Result<()> {
+        for node in self.nodes.iter().flatten() {
+            let mut input = node.0.stdin.as_ref().context("the node has no input")?;
+            writeln!(input, "{unix_day}")?;
+        }
+        Ok(())
+    }
+
+    pub fn evict_from_page_cache(&self, id: StoreId) -> Result<()> {
+        let file = File::open(self.load_config(id)?.data_directory.join("state.redb"))?;
+        Ok(fadvise(&file, 0, None, Advice::DontNeed)?)
     }
 
     pub fn kill_node(&mut self, id: StoreId) {

@@ -8,7 +8,9 @@ mod cluster;
 mod cost;
 mod fleet;
 mod statistics;
+mod store_process;
 mod synthetic_backend;
+mod synthetic_night;
 mod synthetic_worker;
 mod task_queue;
 
@@ -17,12 +19,11 @@ use std::path::PathBuf;
 use anyhow::Result;
 use clap::{Parser, Subcommand};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
-use syncsim_farm::config::{ConfigFile, StoreConfig};
 use tracing_subscriber::EnvFilter;
 
 use crate::benchmark::{
     backlog, failover, fairness, fleet_loss, gates, night, pull_requests, reconnect, replacement,
-    retention, throughput,
+    retention, throughput, year,
 };
 
 /// Benchmarks the store with real store processes and synthetic workers.
@@ -44,6 +45,8 @@ enum Command {
     Replacement(replacement::Arguments),
     /// Restart, lookup, memory and catch-up with many stored verdicts
     Retention(retention::Arguments),
+    /// Commands, disk use and restart after a year of nights under a retention policy
+    Year(year::Arguments),
     /// Small campaigns of many teams beside large ones and a flood
     Fairness(fairness::Arguments),
     /// Rate, commit latency and elections while many teams start nights or queue campaigns
@@ -102,6 +105,7 @@ async fn run_command(command: Command) -> Result<()> {
         Command::Failover(arguments) => failover::run_benchmark(arguments).await,
         Command::Replacement(arguments) => replacement::run_benchmark(arguments).await,
         Command::Retention(arguments) => retention::run_benchmark(arguments).await,
+        Command::Year(arguments) => year::run_benchmark(arguments).await,
         Command::Fairness(arguments) => fairness::run_benchmark(arguments).await,
         Command::Backlog(arguments) => backlog::run_benchmark(arguments).await,
         Command::Gates(arguments) => gates::run_benchmark(arguments).await,
@@ -109,9 +113,6 @@ async fn run_command(command: Command) -> Result<()> {
         Command::FleetLoss(arguments) => fleet_loss::run_benchmark(arguments).await,
         Command::PullRequests(arguments) => pull_requests::run_benchmark(arguments).await,
         Command::Workers(arguments) => synthetic_worker::run_workers(arguments).await,
-        Command::Store { config } => {
-            let parent_exit = child::read_parent_commands(|_| {});
-            Ok(syncsim_store::run_store(StoreConfig::load(&config)?, None, parent_exit).await?)
-        }
+        Command::Store { config } => store_process::run_store(&config).await,
     }
 }

@@ -76,6 +76,14 @@ impl Drop for RunningJob<'_> {
     }
 }
 
+pub fn create_coverage(count: u64) -> Coverage {
+    let counters = (0..COVERAGE_COUNTER_COUNT).map(|index| (format!("fault_point:{index}"), count));
+    Coverage {
+        fault_counts: counters.collect(),
+        ..Coverage::default()
+    }
+}
+
 fn create_report(seed: Seed, cpu_time: Duration, coverage: Coverage) -> TaskOutcome {
     TaskOutcome::Attempt(Attempt::Completed(Box::new(ExecutionReport {
         result: ExecutionResult {
@@ -129,12 +137,7 @@ impl SyntheticBackend {
         }
         self.use_cpu_time(total_time).await;
         let count = executions.len() as u64;
-        let counters =
-            (0..COVERAGE_COUNTER_COUNT).map(|index| (format!("fault_point:{index}"), count));
-        let mut coverage = Coverage {
-            fault_counts: counters.collect(),
-            ..Coverage::default()
-        };
+        let mut coverage = create_coverage(count);
         let report = |(seed, time)| {
             (
                 seed,

@@ -1,6 +1,7 @@
 //! The client side of a campaign: its input, the connection to a farm, and its progress.
 
 mod connection;
+mod expired;
 mod identity;
 mod input;
 mod problems;
@@ -11,6 +12,7 @@ mod status;
 mod summary;
 
 pub use self::connection::{FarmConnection, WAITING_RETRY_TIMEOUT, renew_local_farm};
+pub use self::expired::print_expired_status;
 pub use self::identity::{check_identity, find_campaign};
 pub use self::input::{CampaignInput, encode_description, parse_document};
 pub use self::problems::{EstimatedProblem, ProblemEstimator, fetch_failure_entry, parse_failure};

@@ -27,7 +27,7 @@ use crate::error::ExitStatus;
 use crate::terminal::{apply_style, get_status_style};
 
 const STATUS_VERSION: u32 = 1;
-const MAX_PRINTED_PROBLEM_COUNT: usize = 10;
+pub(super) const MAX_PRINTED_PROBLEM_COUNT: usize = 10;
 
 #[derive(Serialize)]
 pub struct OverviewJson<'a> {
@@ -38,6 +38,8 @@ pub struct OverviewJson<'a> {
     labels: &'a Labels,
     state: CampaignState,
     complete: bool,
+    expired: bool,
+    revised_after_expiry: bool,
     revision: u64,
     #[serde(flatten)]
     counts: CampaignCounts,
@@ -54,6 +56,8 @@ impl<'a> From<&'a CampaignOverview> for OverviewJson<'a> {
             labels: &overview.labels,
             state: overview.state,
             complete: overview.state == CampaignState::Complete,
+            expired: overview.is_expired(),
+            revised_after_expiry: overview.is_revised_after_expiry(),
             revision: overview.revision,
             counts: overview.counts,
             submitted_at: format_submission_time(overview),
@@ -163,15 +167,47 @@ pub fn format_status(
     gate_tally: Option<GateTally>,
 ) -> String {
     let outcome = decide_outcome(status, gate_tally);
+    let CampaignOverview { state, counts, .. } = &status.overview;
+    let mut lines = format_counts(status, outcome.into());
+    if gate_tally.is_some() {
+        lines.push(format!("  Result: {}", outcome.get_label()));
+    }
+    if !state.has_ended() || status.gates.iter().any(|gate| !gate.state.has_ended()) {
+        lines.push(format!("  {}", describe_workers(status)));
+    }
+    lines.extend(format_problems(status, problems));
+    for group in &status.harness_error_groups {
+        let errors = format_quantity(group.seed_count, "harness error");
+        lines.push(format!(
+            "  {errors} like {} in seed {}",
+            group.reason, group.example_seed
+        ));
+    }
+    let masked_error_count = gate_tally.map_or(0, |tally| tally.harness_error_seed_count);
+    if counts.harness_error_count + masked_error_count == 0
+        && outcome == CampaignOutcome::HarnessError
+    {
+        lines.push(format!("  {NOTHING_CHECKED_MESSAGE}"));
+    }
+    for line in describe_untested_features(&list_untested(status)) {
+        lines.push(format!("  {}", escape_control_characters(&line)));
+    }
+    lines.join("\n")
+}
+
+/// Returns the lines with the campaign's state, its counts and its gates.
+pub(super) fn format_counts(status: &CampaignStatus, exit_status: ExitStatus) -> Vec<String> {
     let CampaignOverview {
         id,
         name,
-        state,
         revision,
         counts,
         ..
     } = &status.overview;
-    let state_name = apply_style(get_status_style(outcome.into()), get_state_name(*state));
+    let state_name = apply_style(
+        get_status_style(exit_status),
+        get_state_name(&status.overview),
+    );
     let label =
         parse_engine(status).map_or(String::new(), |engine| describe_reduced_checks(&engine));
     let mut lines = vec![
@@ -203,30 +239,7 @@ pub fn format_status(
         lines.push(format!("  Labels: {}", escape_control_characters(&labels)));
     }
     lines.extend(status.gates.iter().map(format_gate));
-    if gate_tally.is_some() {
-        lines.push(format!("  Result: {}", outcome.get_label()));
-    }
-    if !state.has_ended() || status.gates.iter().any(|gate| !gate.state.has_ended()) {
-        lines.push(format!("  {}", describe_workers(status)));
-    }
-    lines.extend(format_problems(status, problems));
-    for group in &status.harness_error_groups {
-        let errors = format_quantity(group.seed_count, "harness error");
-        lines.push(format!(
-            "  {errors} like {} in seed {}",
-            group.reason, group.example_seed
-        ));
-    }
-    let masked_error_count = gate_tally.map_or(0, |tally| tally.harness_error_seed_count);
-    if counts.harness_error_count + masked_error_count == 0
-        && outcome == CampaignOutcome::HarnessError
-    {
-        lines.push(format!("  {NOTHING_CHECKED_MESSAGE}"));
-    }
-    for line in describe_untested_features(&list_untested(status)) {
-        lines.push(format!("  {}", escape_control_characters(&line)));
-    }
-    lines.join("\n")
+    lines
 }
 
 pub fn summarize_shared_code(status: &CampaignStatus) -> SharedCode {
@@ -300,8 +313,10 @@ fn format_problems(status: &CampaignStatus, problems: &[EstimatedProblem]) -> Ve
     sections.into_iter().flat_map(truncate_section).collect()
 }
 
-pub fn get_state_name(state: CampaignState) -> &'static str {
-    match state {
+pub fn get_state_name(overview: &CampaignOverview) -> &'static str {
+    match overview.state {
+        _ if overview.is_revised_after_expiry() => "expired and revised",
+        _ if overview.is_expired() => "expired",
         CampaignState::Queued => "queued",
         CampaignState::Running => "running",
         CampaignState::Complete => "complete",

@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use serde_json::json;
-use syncsim_farm::client::FarmClient;
+use syncsim_farm::client::{ClientError, FarmClient};
 use syncsim_farm::id::generate_random_u64;
 use syncsim_farm::message::{CampaignOverview, CampaignState, CampaignStatus};
 use syncsim_gate::GateTally;
@@ -17,7 +17,7 @@ use crate::arguments::{
 use crate::campaign::{
     CampaignInput, CampaignWatcher, FarmConnection, OverviewJson, ProblemEstimator, SignalListener,
     StatusJson, WAITING_RETRY_TIMEOUT, Watchdog, describe_conclusion, describe_group,
-    find_submitted_gate, format_status, get_exit_status, get_state_name,
+    find_submitted_gate, format_status, get_exit_status, get_state_name, print_expired_status,
 };
 use crate::error::{CliError, CliResult, ExitStatus};
 use crate::gate::{
@@ -85,6 +85,9 @@ async fn print_status(
     status: &CampaignStatus,
     is_json: bool,
 ) -> CliResult<ExitStatus> {
+    if status.overview.is_expired() {
+        return print_expired_status(&client, status, is_json).await;
+    }
     let gate_tally = download_gate_tally(&client, status).await?;
     let client = client.with_retry_timeout(PROBLEMS_RETRY_TIMEOUT);
     let result = ProblemEstimator::default()
@@ -156,6 +159,12 @@ async fn submit_campaign(
              choose another key, or pass the gate's options to `campaign export`",
             status.overview.id
         )));
+    }
+    if status.overview.is_expired() {
+        print_warning(format_args!(
+            "--idempotency-key {idempotency_key:?} belongs to campaign {}, which has expired",
+            status.overview.id
+        ));
     }
     print_result(arguments.json, &StatusJson::new(&status, &[], None), || {
         status.overview.id.to_string()
@@ -251,7 +260,7 @@ async fn list_campaigns(arguments: &ListArguments) -> CliResult<ExitStatus> {
             let name = escape_control_characters(&name);
             rows.push(format_row([
                 &id,
-                get_state_name(campaign.state),
+                get_state_name(campaign),
                 &value.submitted_at,
                 &seeds,
                 &passed,
@@ -275,6 +284,10 @@ async fn export_results(arguments: &ExportArguments) -> CliResult<ExitStatus> {
     let client = client.with_deadline(deadline);
     let watchdog = Watchdog::start(None, Duration::ZERO, "nothing was exported")?;
     let mut status = client.get_campaign(target.campaign).await?;
+    status
+        .overview
+        .require_results()
+        .map_err(ClientError::from)?;
     let input = CampaignInput::download(&client, status.spec.clone()).await?;
     let accepted_build = download_accepted_build(&arguments.gate, Some(&client)).await?;
     let gate = Gate::load(&arguments.gate, &input, None, accepted_build)?;

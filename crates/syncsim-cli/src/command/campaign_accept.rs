@@ -82,8 +82,12 @@ async fn load_current_summary(
             "the farm has not summarized campaign {campaign} yet; run the command again"
         ))
     })??;
+    entry
+        .overview
+        .require_results()
+        .map_err(ClientError::from)?;
     let reason = if entry.overview.state.has_ended() {
-        "one of its gates is running, or it was revised after it had expired"
+        "one of its gates is running"
     } else {
         "its exit status is 4, because it has not ended"
     };

@@ -207,6 +207,7 @@ async fn load_current_summary(
     if let Some(client) = analysis.farm
         && let client = client.clone().with_deadline(analysis.deadline)
         && let Some(status) = find_saved_campaign(&client, directory, &analysis.input.spec).await?
+        && has_results_on_farm(&status, &results.summary)?
         && (has_unsaved_changes(&client, &status, directory, &results.summary).await?
             || (gate.is_some() && (!is_current || has_unlisted_revision(&client, &status).await?)))
     {
@@ -221,6 +222,25 @@ async fn load_current_summary(
     SignalListener::install()?.exit_on_signal("during the analysis; the same command resumes it");
     *signal_watchdog = None;
     rewrite_results(analysis, results).await.map(Some)
+}
+
+/// Returns false for a campaign that has expired, and fails if it was revised after `summary` was saved.
+fn has_results_on_farm(status: &CampaignStatus, summary: &Summary) -> CliResult<bool> {
+    let overview = &status.overview;
+    if !overview.is_expired() {
+        return Ok(true);
+    }
+    let id = overview.id;
+    if overview.revision > summary.revision {
+        return Err(CliError::Incomplete(format!(
+            "campaign {id} was revised after these results were saved, and has expired, so the farm cannot \
+             correct them; pass --overwrite to run it again"
+        )));
+    }
+    print_warning(format_args!(
+        "campaign {id} has expired on the farm, so the output directory has its only full copy"
+    ));
+    Ok(false)
 }
 
 /// Returns `None` if the directory's campaign was never confirmed, or the farm no longer has it.
@@ -324,6 +344,13 @@ impl<'a> CampaignRun<'a> {
                 }
             }
         };
+        if status.overview.is_expired() {
+            return Err(CliError::InvalidInput(format!(
+                "campaign {} has expired, and {} does not have all its results; pass --overwrite to run it again",
+                status.overview.id,
+                directory.path.display()
+            )));
+        }
         directory.save_campaign_id(status.overview.id)?;
         saving.await.expect("saving the inputs does not panic")?;
         self.announce_campaign(&status);

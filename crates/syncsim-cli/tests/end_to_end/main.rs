@@ -34,6 +34,7 @@ mod problems;
 mod released_data;
 mod replay;
 mod report;
+mod retention;
 mod run;
 #[cfg(target_os = "linux")]
 mod saved_results;

@@ -17,7 +17,7 @@ const FAILURE_PAGE_SEED_COUNT: u32 = 1000;
 const MAX_SUBMISSION_ROUND_COUNT: usize = 3;
 
 /// A campaign's status and entries. If the campaign has ended, they are all of one revision.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct CampaignExport {
     pub status: CampaignStatus,
     pub verdicts: Vec<VerdictEntry>,

@@ -131,6 +131,7 @@ impl StoreConfig {
             farm,
             admission: Default::default(),
             scheduler: Default::default(),
+            retention: None,
         }
     }
 }

@@ -3,24 +3,26 @@
 //! A relative path in a file is relative to the file's directory, so a generated directory can be
 //! copied to another machine.
 
+mod duration;
 pub(crate) mod file;
 mod generate;
 pub(crate) mod invalid_setting;
 mod loopback;
+mod retention;
 
 use std::net::IpAddr;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use serde::{Deserialize, Deserializer, Serialize};
+use serde::{Deserialize, Serialize};
 use syncsim_blob::BlobCache;
-use syncsim_core::time::VirtualDuration;
 
 pub use self::file::{ConfigError, ConfigFile};
 pub(crate) use self::generate::choose_listen_address;
 pub use self::generate::{FarmDirectory, FarmOptions};
 pub use self::invalid_setting::InvalidSetting;
 pub use self::loopback::find_free_loopback_addresses;
+pub use self::retention::{RetentionPolicy, RetentionRule};
 use crate::id::{ClusterId, StoreId};
 use crate::limits::{MAX_JOB_COUNT, MIN_WORKER_MEMORY_BYTES};
 
@@ -87,6 +89,8 @@ pub struct StoreConfig {
     pub admission: AdmissionConfig,
     #[serde(default)]
     pub scheduler: SchedulerConfig,
+    /// Without it, nothing expires.
+    pub retention: Option<RetentionPolicy>,
 }
 
 /// The bounds beyond which the leader refuses campaigns and builds.
@@ -123,7 +127,7 @@ pub struct SchedulerConfig {
     /// A worker that sends no request for this long loses its leases.
     #[serde(
         serialize_with = "humantime_serde::serialize",
-        deserialize_with = "deserialize_duration"
+        deserialize_with = "duration::deserialize_duration"
     )]
     pub lease_timeout: Duration,
     /// How many workers download a build from each worker. 0 makes all of them download from the
@@ -135,11 +139,6 @@ pub struct SchedulerConfig {
     /// is acceptable and the workers lack Landlock (journal/confinement.md).
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub teams_trust_each_other: bool,
-}
-
-/// Unlike `humantime_serde::deserialize`, this returns an error for every overflow.
-fn deserialize_duration<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Duration, D::Error> {
-    VirtualDuration::deserialize(deserializer).map(Duration::from)
 }
 
 impl Default for SchedulerConfig {
@@ -234,7 +233,9 @@ impl ConfigFile for StoreConfig {
         if !(3..=3600).contains(&lease_timeout.as_secs()) {
             return Err(InvalidSetting::LeaseTimeout { lease_timeout });
         }
-        Ok(())
+        self.retention
+            .iter()
+            .try_for_each(RetentionPolicy::validate)
     }
 
     fn resolve_paths(&mut self, directory: &Path) {

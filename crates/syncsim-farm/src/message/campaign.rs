@@ -303,6 +303,33 @@ pub struct CampaignOverview {
     pub submitted_at_unix_millis: u64,
     #[serde(default, with = "since_version_5")]
     pub labels: Labels,
+    /// The revision at which the retention policy has removed all but the campaign's summary.
+    #[serde(default, with = "since_version_5")]
+    pub expired_at_revision: Option<u64>,
+}
+
+impl CampaignOverview {
+    pub fn is_expired(&self) -> bool {
+        self.expired_at_revision.is_some()
+    }
+
+    /// Returns whether a machine that took part was discarded when its results could no longer be replaced.
+    pub fn is_revised_after_expiry(&self) -> bool {
+        self.expired_at_revision
+            .is_some_and(|revision| revision < self.revision)
+    }
+
+    /// Fails if the campaign has expired. It is not `NotFound`, upon which a client would run it again.
+    pub fn require_results(&self) -> Result<(), FarmError> {
+        if !self.is_expired() {
+            return Ok(());
+        }
+        Err(FarmError::InvalidRequest(format!(
+            "campaign {} has expired under the farm's retention policy; only its summary and an example \
+             of each problem are left, which `syncsim history` shows",
+            self.id
+        )))
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

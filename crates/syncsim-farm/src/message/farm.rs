@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::encoding::{since_version_3, since_version_4};
+use crate::encoding::{since_version_3, since_version_4, since_version_5};
 use crate::id::{LogId, StoreId};
 use crate::identity::TeamName;
 
@@ -14,6 +14,9 @@ pub struct FarmStatus {
     pub queues: Vec<TeamQueue>,
     #[serde(default, with = "since_version_3")]
     pub blocked_teams: Vec<BlockedTeam>,
+    /// Why no campaign can expire, although a store node has a retention policy.
+    #[serde(default, with = "since_version_5")]
+    pub retention_error: Option<String>,
 }
 
 /// The campaigns of one team that workers have rejected, and that none can run.

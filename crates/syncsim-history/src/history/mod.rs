@@ -89,6 +89,7 @@ fn describe_campaign(entry: &HistoryEntry) -> HistoryCampaign {
         name: overview.name.clone(),
         labels: overview.labels.clone().into(),
         submitted_at: format_submission_time(overview),
+        expired: overview.is_expired(),
         summary: match summary {
             Some(_) if entry.is_current => SummaryState::Current,
             Some(_) => SummaryState::Revised,

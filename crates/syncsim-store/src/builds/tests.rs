@@ -221,6 +221,7 @@ async fn an_upload_takes_at_most_half_of_the_free_space() {
         generation: 1,
         admission: Default::default(),
         scheduler: Default::default(),
+        retention: None,
         settings: Default::default(),
         disk,
         transport: Arc::new(NoPeers),

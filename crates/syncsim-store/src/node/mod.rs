@@ -5,7 +5,7 @@ use std::sync::{Arc, Mutex};
 
 use futures_util::FutureExt;
 use openraft::LogIdOptionExt;
-use syncsim_farm::config::{AdmissionConfig, SchedulerConfig};
+use syncsim_farm::config::{AdmissionConfig, RetentionPolicy, SchedulerConfig};
 use tokio::runtime::Handle;
 use tokio::sync::SetOnce;
 
@@ -36,6 +36,7 @@ pub struct NodeOptions {
     pub generation: u64,
     pub admission: AdmissionConfig,
     pub scheduler: SchedulerConfig,
+    pub retention: Option<RetentionPolicy>,
     pub settings: Settings,
     pub disk: Arc<dyn Disk>,
     pub transport: Arc<dyn PeerTransport>,
@@ -54,6 +55,7 @@ pub(crate) struct NodeConfig {
     pub initial_phase: DiskPhase,
     pub admission: AdmissionConfig,
     pub scheduler: SchedulerConfig,
+    pub retention: Option<RetentionPolicy>,
     pub settings: Settings,
 }
 
@@ -110,6 +112,7 @@ impl Node {
                 initial_phase: phase,
                 admission: options.admission,
                 scheduler: options.scheduler,
+                retention: options.retention,
                 settings,
             },
             wall_clock: options.wall_clock,

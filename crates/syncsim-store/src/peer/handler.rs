@@ -115,6 +115,10 @@ impl Node {
                 self.timeline_files.append_frames(frames).await;
                 PeerResponse::TimelinesAppended
             }
+            PeerRequest::GetRetentionPolicy => {
+                let policy = self.config.retention.as_ref();
+                PeerResponse::RetentionPolicy(policy.map(|policy| policy.compute_digest()))
+            }
             PeerRequest::ProbeBlob { build } => PeerResponse::BlobProbed {
                 is_running: self.get_raft().is_some(),
                 is_present: self.builds.contains(build),

@@ -84,6 +84,8 @@ pub(crate) enum PeerRequest {
     AppendTimelines {
         frames: Vec<(id::CampaignId, Bytes)>,
     },
+    /// It needs protocol version 5.
+    GetRetentionPolicy,
 }
 
 impl PeerRequest {
@@ -139,6 +141,8 @@ pub(crate) enum PeerResponse {
         is_contradicted: bool,
     },
     TimelinesAppended,
+    /// Its digest, or `None` if the node has no policy.
+    RetentionPolicy(Option<id::Digest>),
 }
 
 /// A node's Raft state, unflushed changes included.

@@ -96,6 +96,7 @@ impl Validator {
             | PeerRequest::ProbeBlob { .. }
             | PeerRequest::CompareMarker { .. }
             | PeerRequest::AppendTimelines { .. }
+            | PeerRequest::GetRetentionPolicy
             | PeerRequest::OpenSnapshot
             | PeerRequest::ReadSnapshot { .. }
             | PeerRequest::ReadBuildChunk { .. } => Ok(()),
@@ -138,6 +139,7 @@ impl Validator {
             | PeerResponse::AppliedTerm(_)
             | PeerResponse::BlobProbed { .. }
             | PeerResponse::MarkerCompared { .. }
+            | PeerResponse::RetentionPolicy(_)
             | PeerResponse::TimelinesAppended
             | PeerResponse::Failed(_) => Ok(()),
         }

@@ -195,6 +195,7 @@ async fn run_node(
         generation: tls.get_generation(),
         admission: config.admission,
         scheduler: config.scheduler,
+        retention: config.retention.clone(),
         settings,
         disk: Arc::new(directory.map_err(|_| StoreError::Stopped)??),
         transport: Arc::new(HttpPeerTransport::new(

@@ -1,5 +1,6 @@
 //! Uploads of builds.
 
+use std::collections::BTreeSet;
 use std::sync::atomic::Ordering;
 
 use openraft::LogIdOptionExt;
@@ -10,11 +11,13 @@ use syncsim_farm::message::{BuildChunk, BuildManifest, FarmError, Response};
 use syncsim_runner::BuildDigest;
 
 use super::RequestContext;
+use super::leadership::Leadership;
 use crate::builds::UploadId;
 use crate::builds::file::MAX_CHUNK_BYTES;
 use crate::builds::replication::save_on_majority;
 use crate::node::Node;
 use crate::state::build::report_missing_build;
+use crate::state::campaign::Campaign;
 use crate::state::command::Operation;
 use crate::state::rows::Rows;
 
@@ -57,6 +60,31 @@ impl Node {
         Err(FarmError::NotFound(format!(
             "chunk {index} of build {blob} on this node"
         )))
+    }
+}
+
+impl Leadership {
+    /// Keeps those builds of `campaign` beyond its deletion or expiry that a command is using. The caller must
+    /// hold the exclusive `removal_lock`.
+    pub(super) async fn retain_used_builds(
+        &self,
+        node: &Node,
+        campaign: &Campaign,
+    ) -> Result<(), FarmError> {
+        for build in BTreeSet::from_iter(campaign.list_builds()) {
+            let team = campaign.overview.team.clone();
+            let key = (team.clone(), build);
+            let find_build = move |rows: &Rows| rows.find_team_build(&team, build);
+            if self.is_build_in_use(&key)
+                && let (_, Some(manifests)) = node.state.read(find_build).await?
+            {
+                self.propose(node, create_addition(&key.0, &manifests))
+                    .await?
+                    .1?;
+                self.build_retention.add_retained_build(key);
+            }
+        }
+        Ok(())
     }
 }
 
@@ -185,19 +213,6 @@ impl RequestContext<'_> {
             self.leadership.build_retention.release_claim(&claim);
         }
         result
-    }
-
-    /// Keeps `build` beyond the deletion of a campaign if a command is using it. The caller must hold
-    /// the exclusive `removal_lock`.
-    pub(super) async fn retain_used_build(&self, build: BuildDigest) -> Result<(), FarmError> {
-        let key = (self.get_team()?, build);
-        if self.leadership.is_build_in_use(&key)
-            && let Some(manifests) = self.find_team_build(build).await?
-        {
-            self.propose(create_addition(&key.0, &manifests)).await?;
-            self.leadership.build_retention.add_retained_build(key);
-        }
-        Ok(())
     }
 
     async fn commit_single_blob(&self, manifest: BuildManifest) -> Result<Response, FarmError> {

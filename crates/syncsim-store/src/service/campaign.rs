@@ -1,6 +1,5 @@
 //! Requests about campaigns.
 
-use std::collections::BTreeSet;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
@@ -28,6 +27,19 @@ impl RequestContext<'_> {
         let team = self.get_team()?;
         self.read(move |rows| Ok(query(rows, rows.get_team_campaign(&team, id)?)?))
             .await
+    }
+
+    /// Like [`Self::read_campaign`], for rows that an expired campaign lacks. It postpones the expiry.
+    pub(super) async fn read_results<T: Send + 'static>(
+        &self,
+        id: CampaignId,
+        query: impl FnOnce(&Rows, Campaign) -> Result<T, StoreError> + Send + 'static,
+    ) -> Result<T, FarmError> {
+        let team = self.get_team()?;
+        let read = self.read(move |rows| Ok(query(rows, rows.get_full_campaign(&team, id)?)?));
+        // Only the campaign's own team may postpone its expiry.
+        read.await
+            .inspect(|_| self.leadership.retention.record_use(id))
     }
 
     pub(super) async fn get_campaign(&self, id: CampaignId) -> Result<Response, FarmError> {
@@ -163,14 +175,8 @@ impl RequestContext<'_> {
     ) -> Result<Response, FarmError> {
         let team = self.get_team()?;
         let _guard = self.leadership.build_retention.removal_lock.write().await;
-        let list_builds =
-            |_: &Rows, campaign: Campaign| Ok(BTreeSet::from_iter(campaign.list_builds()));
-        match self.read_campaign(campaign, list_builds).await {
-            Ok(builds) => {
-                for build in builds {
-                    self.retain_used_build(build).await?;
-                }
-            }
+        match self.read_campaign(campaign, |_, row| Ok(row)).await {
+            Ok(row) => self.leadership.retain_used_builds(self.node, &row).await?,
             // The state machine knows whether the request is a repetition.
             Err(FarmError::NotFound(_)) => {}
             Err(error) => return Err(error),

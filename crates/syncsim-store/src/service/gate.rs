@@ -43,7 +43,7 @@ impl RequestContext<'_> {
     ) -> Result<Response, FarmError> {
         let claimed_builds = list_gate_builds(&gate);
         let add = async {
-            self.read_campaign(campaign, |_, _| Ok(())).await?;
+            self.read_results(campaign, |_, _| Ok(())).await?;
             let builds = self.admit_gate(&gate).await?;
             self.propose(Operation::AddGate {
                 team: self.get_team()?,
@@ -98,7 +98,7 @@ impl RequestContext<'_> {
     ) -> Result<Response, FarmError> {
         let team = self.get_team()?;
         let query = move |rows: &Rows| {
-            rows.list_judgements(&rows.get_team_campaign(&team, id)?, gate, first)
+            rows.list_judgements(&rows.get_full_campaign(&team, id)?, gate, first)
         };
         self.read(query).await.map(Response::Judgements)
     }

@@ -40,7 +40,10 @@ impl RequestContext<'_> {
     ) -> Result<Response, FarmError> {
         let team = self.get_team()?;
         let example = self.read(move |rows| rows.get_problem_example(&team, campaign, problem));
-        example.await.map(Response::ProblemExample)
+        let example = example.await?;
+        // The client downloads the campaign's build next.
+        self.leadership.retention.record_use(campaign);
+        Ok(Response::ProblemExample(example))
     }
 
     pub(super) async fn accept_campaign(

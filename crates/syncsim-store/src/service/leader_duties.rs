@@ -10,6 +10,7 @@ use tokio::sync::{Semaphore, SetOnce};
 use tokio::time::{Instant, sleep};
 
 use super::leadership::Leadership;
+use super::retention_state::RetentionState;
 use super::task_queues::TaskQueues;
 use super::version;
 use crate::error::StoreError;
@@ -104,6 +105,7 @@ async fn lead_farm(
         confirmed_builds: Mutex::default(),
         queue_machines: Mutex::default(),
         build_retention: Default::default(),
+        retention: RetentionState::new(node.config.retention.as_ref().map(|it| it.min_idle_time)),
         summary_due: Default::default(),
         end: SetOnce::new(),
     });
@@ -123,6 +125,7 @@ async fn lead_farm(
         result = leadership.run_housekeeping(node) => result?,
         result = leadership.run_range_extensions(node) => result?,
         result = leadership.run_summarization(node) => result?,
+        result = leadership.run_retention(node) => result?,
         () = leadership.timeline.run_flushes(&node.timeline_files, &node.peers) => {}
     }
     tracing::info!("store node {node_id} is no longer the leader");

@@ -15,6 +15,7 @@ use tokio::time::{Instant, timeout};
 
 use super::build_retention::{BuildRetention, TeamBuild};
 use super::plan_size_cache::PlanSizeCache;
+use super::retention_state::RetentionState;
 use super::shrink_states::ShrinkStates;
 use super::task_queues::TaskQueues;
 use crate::raft::Vote;
@@ -48,6 +49,7 @@ pub(crate) struct Leadership {
     /// The machines that are known to be saved as working for a team's task queues.
     pub(super) queue_machines: Mutex<BTreeSet<(TeamName, MachineId)>>,
     pub(super) build_retention: BuildRetention,
+    pub(super) retention: RetentionState,
     /// Notified when a campaign or a gate has ended.
     pub(super) summary_due: Notify,
     pub(super) end: SetOnce<()>,
@@ -65,6 +67,7 @@ impl Observer for Leadership {
                 SchedulerEvent::CampaignRemoved { campaign }
                 | SchedulerEvent::GateRemoved { campaign, .. } => {
                     self.campaign_waiters.lock().unwrap().remove(campaign);
+                    self.retention.record_use(*campaign);
                     self.summary_due.notify_one();
                 }
                 // A state does not say which machines it rests on, and can be computed again.

@@ -8,9 +8,12 @@ mod gate;
 mod history;
 pub(crate) mod leader_duties;
 pub(crate) mod leadership;
+mod night_counter;
 pub(crate) mod plan_size_cache;
 pub(crate) mod plan_size_estimation;
 mod proposal;
+mod retention;
+mod retention_state;
 mod scrape;
 mod shrink_states;
 mod speculation_budget;
@@ -209,7 +212,7 @@ impl RequestContext<'_> {
             } => {
                 let list =
                     move |rows: &Rows, campaign| rows.list_verdicts(&campaign, first, max_count);
-                self.read_campaign(campaign, list)
+                self.read_results(campaign, list)
                     .await
                     .map(Response::Verdicts)
             }
@@ -220,17 +223,17 @@ impl RequestContext<'_> {
             } => {
                 let list =
                     move |rows: &Rows, campaign| rows.list_failures(&campaign, first, max_count);
-                self.read_campaign(campaign, list)
+                self.read_results(campaign, list)
                     .await
                     .map(Response::Failures)
             }
             Request::ListMachines { campaign, first } => {
                 let list = move |rows: &Rows, campaign| rows.list_machines(&campaign, first);
-                (self.read_campaign(campaign, list).await).map(Response::Machines)
+                (self.read_results(campaign, list).await).map(Response::Machines)
             }
             Request::ListRevisions { campaign, first } => {
                 let list = move |rows: &Rows, campaign| rows.list_revisions(&campaign, first);
-                (self.read_campaign(campaign, list).await).map(Response::Revisions)
+                (self.read_results(campaign, list).await).map(Response::Revisions)
             }
             Request::DiscardResults {
                 idempotency_key,

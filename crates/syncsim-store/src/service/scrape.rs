@@ -150,6 +150,11 @@ impl Node {
                     "1 while no lease is granted",
                     leadership.is_leasing_paused().into(),
                 ),
+                (
+                    "is_retention_blocked",
+                    "1 while the store nodes do not confirm one retention policy",
+                    leadership.retention.get_error().is_some().into(),
+                ),
             ],
         );
         for (name, help, count) in [

@@ -98,6 +98,7 @@ impl RequestContext<'_> {
             fleet: scheduler.get_fleet_status().await?,
             queues,
             blocked_teams,
+            retention_error: self.leadership.retention.get_error(),
         })))
     }
 }

@@ -93,7 +93,10 @@ impl Rows {
         team: &TeamName,
         build: BuildDigest,
     ) -> Result<bool, StoreError> {
-        let mut is_found = self.list_unused_builds(team)?.contains(&build);
+        if self.list_unused_builds(team)?.contains(&build) {
+            return Ok(true);
+        }
+        let mut is_found = false;
         let prefix = key::encode_team_campaigns(team);
         self.scan(&prefix, &prefix, |row| {
             let id = CampaignId(key::read_last_number(row.key));

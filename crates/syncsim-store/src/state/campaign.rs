@@ -1,6 +1,4 @@
-//! A campaign's row, and its end: completion, cancellation and deletion.
-
-use std::ops::{ControlFlow, Range};
+//! A campaign's row, and its end: completion and cancellation.
 
 use serde::{Deserialize, Serialize};
 use syncsim_core::id::Seed;
@@ -22,9 +20,6 @@ use super::submission::Submission;
 use super::transaction::{RequestError, Transaction};
 use crate::error::StoreError;
 use crate::scheduler::{SavedLease, SchedulerEvent};
-
-/// The most rows that one command removes, so that a deletion does not delay other entries.
-const MAX_REMOVAL_COUNT: usize = 2048;
 
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct Totals {
@@ -93,6 +88,9 @@ pub(crate) struct Campaign {
     pub(super) remaining_millis: u64,
     #[serde(default, with = "since_version_5")]
     pub(super) sharing: SharingState,
+    /// Whether it has expired without a problem, whose example would need `build`.
+    #[serde(default, with = "since_version_5")]
+    pub(super) has_released_build: bool,
 }
 
 impl Campaign {
@@ -112,6 +110,7 @@ impl Campaign {
                 },
                 submitted_at_unix_millis: unix_millis,
                 labels: spec.labels.clone(),
+                expired_at_revision: None,
             },
             idempotency_key: submission.idempotency_key.clone(),
             build: spec.build,
@@ -126,6 +125,7 @@ impl Campaign {
             has_provenance: false,
             protocol_version: Some(spec.protocol_version),
             gates: Vec::new(),
+            has_released_build: false,
             shrink_order: ShrinkOrder::for_spec(spec),
             remaining_millis: spec
                 .duration
@@ -163,10 +163,14 @@ impl Campaign {
         self.is_decided() && !self.has_shrink_cursor()
     }
 
-    /// Returns its own build and those of its gates.
+    /// Returns one build for each reference that it holds: its own, and until it expires those of its gates.
     pub fn list_builds(&self) -> impl Iterator<Item = BuildDigest> {
-        let gate_builds = self.gates.iter().flat_map(|gate| gate.spec.list_builds());
-        std::iter::once(self.build).chain(gate_builds.map(|build| build.digest))
+        let gates = self.gates.iter().filter(|_| !self.overview.is_expired());
+        let gate_builds = gates.flat_map(|gate| gate.spec.list_builds());
+        let own_build = (!self.has_released_build).then_some(self.build);
+        own_build
+            .into_iter()
+            .chain(gate_builds.map(|build| build.digest))
     }
 
     pub(super) fn list_gate_indexes(&self) -> impl Iterator<Item = GateIndex> + use<> {
@@ -208,16 +212,6 @@ impl Campaign {
     }
 }
 
-/// The rows of a deleted campaign that are still stored.
-#[derive(Serialize, Deserialize)]
-struct Garbage {
-    campaign: CampaignId,
-    input_digest: Digest,
-    blocks: Range<u64>,
-    /// The data rows before this key are removed.
-    next_key: Vec<u8>,
-}
-
 impl Rows {
     pub(super) fn get_totals(&self) -> Result<Totals, StoreError> {
         Ok(self.get(key::TOTALS)?.unwrap_or_default())
@@ -242,6 +236,26 @@ impl Rows {
         campaign: CampaignId,
     ) -> Result<Option<Campaign>, StoreError> {
         self.get(&key::encode_campaign(campaign))
+    }
+
+    /// Returns `None` for a campaign that is deleted or has expired.
+    pub(super) fn find_full_campaign(
+        &self,
+        id: CampaignId,
+    ) -> Result<Option<Campaign>, StoreError> {
+        let campaign = self.get_campaign(id)?;
+        Ok(campaign.filter(|campaign| !campaign.overview.is_expired()))
+    }
+
+    /// Like [`Self::get_team_campaign`], but fails for a campaign that has expired.
+    pub fn get_full_campaign(
+        &self,
+        team: &TeamName,
+        id: CampaignId,
+    ) -> Result<Campaign, RequestError> {
+        let campaign = self.get_team_campaign(team, id)?;
+        campaign.overview.require_results()?;
+        Ok(campaign)
     }
 
     pub fn get_team_campaign(
@@ -269,25 +283,12 @@ impl Rows {
         Ok(version <= ProtocolVersion::FIRST)
     }
 
-    /// Before version 4, a deletion leaves no row, and every ID up to the newest counts as assigned.
-    fn is_deleted(&self, team: &TeamName, id: CampaignId) -> Result<bool, StoreError> {
-        if self.has_version_4() {
-            return self.contains(&key::encode_deleted_campaign(team, id));
-        }
-        let was_assigned = (1..=self.get_totals()?.last_campaign_id).contains(&id.0);
-        Ok(was_assigned && !self.contains(&key::encode_campaign(id))?)
-    }
-
     pub(super) fn save_lease(&mut self, saved: &SavedLease) -> Result<(), StoreError> {
         let id = saved.held.lease.campaign;
-        if self.contains(&key::encode_campaign(id))? {
+        if self.find_full_campaign(id)?.is_some() {
             self.put(key::encode_data(id, CampaignData::SavedLease), saved);
         }
         Ok(())
-    }
-
-    pub fn has_garbage(&self) -> Result<bool, StoreError> {
-        Ok(self.get_first::<Garbage>(key::GARBAGE)?.is_some())
     }
 }
 
@@ -377,80 +378,6 @@ impl Transaction<'_> {
             self.end_campaign(campaign, CampaignState::Canceled)?;
         } else if had_running_gate {
             self.rows.put_campaign(&campaign)?;
-        }
-        Ok(())
-    }
-
-    pub(super) fn delete_campaign(
-        &mut self,
-        team: &TeamName,
-        id: CampaignId,
-    ) -> Result<(), RequestError> {
-        if self.rows.is_deleted(team, id)? {
-            return Ok(());
-        }
-        let mut campaign = self.rows.get_team_campaign(team, id)?;
-        if !campaign.overview.state.has_ended() {
-            let message = format!("campaign {id} has not ended; cancel it before deleting it");
-            return Err(FarmError::InvalidRequest(message).into());
-        }
-        if self.rows.find_accepted_campaign(team)? == Some(id) {
-            let message = format!(
-                "campaign {id} has the team's accepted baseline; accept another one before deleting it"
-            );
-            return Err(FarmError::InvalidRequest(message).into());
-        }
-        self.rows.remove_history_rows(&campaign);
-        self.delete_gates(&mut campaign)?;
-        self.change_reference_count(team, campaign.build, -1)?;
-        let rows = &mut *self.rows;
-        if rows.has_version_4() {
-            rows.put(key::encode_deleted_campaign(team, id), &());
-        }
-        rows.remove(key::encode_campaign(id));
-        rows.remove(key::append_number(key::encode_team_campaigns(team), id.0));
-        rows.remove(key::encode_idempotency_key(team, &campaign.idempotency_key));
-        let garbage = Garbage {
-            campaign: id,
-            input_digest: campaign.input_digest,
-            blocks: get_block_index(campaign.seeds.first)..campaign.block_end,
-            next_key: key::encode_data_prefix(id),
-        };
-        Ok(self.remove_garbage_rows(garbage)?)
-    }
-
-    pub(super) fn collect_garbage(&mut self) -> Result<(), StoreError> {
-        match self.rows.get_first(key::GARBAGE)? {
-            Some((_, garbage)) => self.remove_garbage_rows(garbage),
-            None => Ok(()),
-        }
-    }
-
-    fn remove_garbage_rows(&mut self, mut garbage: Garbage) -> Result<(), StoreError> {
-        let id = garbage.campaign;
-        let mut keys: Vec<Vec<u8>> = (garbage.blocks.by_ref().take(MAX_REMOVAL_COUNT))
-            .map(|block_index| key::encode_block(&garbage.input_digest, block_index, id))
-            .collect();
-        let mut next_key = None;
-        (self.rows).scan(&key::encode_data_prefix(id), &garbage.next_key, |row| {
-            if keys.len() == MAX_REMOVAL_COUNT {
-                next_key = Some(row.key.to_vec());
-                return Ok(ControlFlow::Break(()));
-            }
-            keys.push(row.key.to_vec());
-            Ok(ControlFlow::Continue(()))
-        })?;
-        keys.into_iter().for_each(|key| self.rows.remove(key));
-        // The specification is a data row, so one is left for as long as a block is.
-        match next_key {
-            Some(next_key) => (self.rows).put(
-                key::encode_garbage(id),
-                &Garbage {
-                    next_key,
-                    ..garbage
-                },
-            ),
-            None => self.rows.remove(key::encode_garbage(id)),
         }
         Ok(())
     }

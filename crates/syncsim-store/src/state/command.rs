@@ -11,6 +11,7 @@ use syncsim_farm::record::RecordBatch;
 use syncsim_history::SummaryRecord;
 use syncsim_runner::BuildDigest;
 
+use super::expiry::Expiry;
 use super::gate::lifecycle::Repetition;
 use super::submission::Submission;
 use super::transaction::{RequestError, Transaction, separate_errors};
@@ -39,7 +40,7 @@ pub(crate) enum Operation {
         team: TeamName,
         campaign: CampaignId,
     },
-    /// Removes a bounded number of the rows of deleted campaigns.
+    /// Removes a bounded number of the rows of deleted and expired campaigns.
     CollectGarbage,
     /// Every store node has reported that it knows this version.
     EnableVersion(ProtocolVersion),
@@ -101,6 +102,9 @@ pub(crate) enum Operation {
         source: Digest,
         is_forced: bool,
     },
+    /// Removes a bounded number of the campaign's rows, and leaves the rest to `CollectGarbage`.
+    ExpireCampaign(Expiry),
+    RemoveExpiredCampaign(CampaignId),
 }
 
 impl Operation {
@@ -115,6 +119,7 @@ impl Operation {
             | Self::AcceptCampaign { .. }
             | Self::ContinueGateScan
             | Self::ContinueCursors => ProtocolVersion(5),
+            Self::ExpireCampaign(_) | Self::RemoveExpiredCampaign(_) => ProtocolVersion(5),
             Self::AddBuild { .. }
             | Self::SaveRecords(_)
             | Self::SubmitCampaign(_)
@@ -229,6 +234,8 @@ impl Transaction<'_> {
                     self.extend_range(extension)?;
                 }
             }
+            Operation::ExpireCampaign(expiry) => self.expire_campaign(expiry)?,
+            Operation::RemoveExpiredCampaign(id) => self.remove_expired_campaign(id)?,
             Operation::CollectGarbage => self.collect_garbage()?,
             Operation::SaveSummary { campaign, record } => {
                 self.rows.save_summary(campaign, *record)?

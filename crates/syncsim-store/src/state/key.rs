@@ -12,7 +12,7 @@ pub const TOTALS: &[u8] = &[2];
 pub const BUILDS: &[u8] = &[3];
 pub const UNUSED_BUILDS: &[u8] = &[4];
 pub const CAMPAIGNS: &[u8] = &[5];
-const TEAM_CAMPAIGNS: &[u8] = &[6];
+pub const TEAM_CAMPAIGNS: &[u8] = &[6];
 pub const ACTIVE_CAMPAIGNS: &[u8] = &[7];
 const IDEMPOTENCY_KEYS: &[u8] = &[8];
 pub const GARBAGE: &[u8] = &[9];
@@ -97,6 +97,8 @@ pub enum CampaignData {
     Summary = 48,
     /// For each problem of the summary.
     ProblemExamples = 49,
+    /// The machines that took part in an expired campaign, and have not been discarded since.
+    ExpiredMachines = 56,
 }
 
 /// Enough of a digest to make a collision infeasible.
@@ -175,7 +177,7 @@ pub fn encode_unused_builds(team: &TeamName) -> Vec<u8> {
     encode_team(UNUSED_BUILDS, team)
 }
 
-/// Returns the team of a key from [`encode_unused_builds`].
+/// Returns the team of a key from [`encode_unused_builds`] or [`encode_team_campaigns`].
 pub fn decode_team(key: &[u8]) -> Option<TeamName> {
     str::from_utf8(key.get(1..)?.strip_suffix(b"/")?)
         .ok()?
@@ -279,4 +281,4 @@ pub(super) fn get_block_index(seed: Seed) -> u64 {
     seed.0 / BLOCK_SEED_COUNT
 }
 
-pub(super) const BLOCK_SEED_COUNT: u64 = 64;
+pub const BLOCK_SEED_COUNT: u64 = 64;

@@ -52,7 +52,12 @@ impl Rows {
         let id = campaign.get_id();
         let submitted_at = campaign.overview.submitted_at_unix_millis;
         let to_seconds = |unix_millis: u64| unix_millis.saturating_sub(submitted_at) as f64 / 1e3;
-        let (failure_groups, harness_error_groups) = self.list_groups(id)?;
+        // The removal of an expired campaign's rows may have taken the members of a group.
+        let (failure_groups, harness_error_groups) = if campaign.overview.is_expired() {
+            Default::default()
+        } else {
+            self.list_groups(id)?
+        };
         let spec = self.get_current_spec(&campaign)?;
         let gates = self.list_gate_statuses(&campaign)?;
         let block_count = campaign.block_end - get_block_index(campaign.seeds.first);
@@ -108,7 +113,7 @@ impl Rows {
         Ok(ids.last().copied().map(CampaignId))
     }
 
-    /// Returns those of `campaigns` that are deleted. One whose submission is not applied yet is not.
+    /// Returns those of `campaigns` that are deleted or have expired. One whose submission is not applied yet is not.
     pub fn list_deleted_campaigns(
         &self,
         campaigns: Vec<CampaignId>,
@@ -116,7 +121,7 @@ impl Rows {
         let last_id = CampaignId(self.get_totals()?.last_campaign_id);
         let mut deleted_campaigns = Vec::new();
         for id in campaigns {
-            if id <= last_id && !self.contains(&key::encode_campaign(id))? {
+            if id <= last_id && self.find_full_campaign(id)?.is_none() {
                 deleted_campaigns.push(id);
             }
         }

@@ -98,7 +98,7 @@ type OtherSlots = BTreeMap<Seed, (CampaignId, Slot)>;
 
 impl Transaction<'_> {
     pub(super) fn save_records(&mut self, mut batch: RecordBatch) -> Result<(), StoreError> {
-        let Some(mut campaign) = self.rows.get_campaign(batch.campaign)? else {
+        let Some(mut campaign) = self.rows.find_full_campaign(batch.campaign)? else {
             return Ok(());
         };
         if self.rows.is_discarded(&batch)? {
@@ -438,7 +438,10 @@ impl Transaction<'_> {
         self.rows.scan(&prefix, &prefix, |row| {
             let id = CampaignId(key::read_last_number(row.key));
             if id == campaign.get_id()
-                || !(self.rows.get_campaign(id)?).map_or(Ok(false), is_comparable)?
+                || !self
+                    .rows
+                    .find_full_campaign(id)?
+                    .map_or(Ok(false), is_comparable)?
             {
                 return Ok(ControlFlow::Continue(()));
             }

@@ -85,7 +85,7 @@ impl Transaction<'_> {
             return Ok(());
         };
         self.rows.remove(key);
-        match self.rows.get_campaign(id)? {
+        match self.rows.find_full_campaign(id)? {
             Some(campaign) => self.save_campaign(campaign),
             None => Ok(()),
         }

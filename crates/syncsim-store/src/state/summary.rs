@@ -27,7 +27,7 @@ const MAX_REPRESENTATIVE_COUNT: usize = 256;
 
 impl Campaign {
     pub fn can_be_summarized(&self) -> bool {
-        self.overview.state.has_ended() && !self.has_running_gate()
+        self.overview.state.has_ended() && !self.has_running_gate() && !self.overview.is_expired()
     }
 
     /// Returns the gate that the summary reports. A canceled gate replaces no complete one.
@@ -243,7 +243,7 @@ impl Rows {
         source: Digest,
         is_forced: bool,
     ) -> Result<(), RequestError> {
-        let campaign = self.get_team_campaign(team, id)?;
+        let campaign = self.get_full_campaign(team, id)?;
         let summary = self.find_summary(id)?.filter(|it| it.source == source);
         let Some(summary) = summary.filter(|_| campaign.compute_summary_source() == source) else {
             let message = format!("campaign {id} was revised after it was read; review it again");

@@ -15,7 +15,7 @@ use crate::discard::{FAULTY, save_machine_records};
 use crate::farm::{TestFarm, create_client, create_pass, get_farm_error, wait_until};
 use crate::verdicts::create_failure;
 
-fn create_crash() -> Value {
+pub fn create_crash() -> Value {
     json!({"crash": {"node": {"client": 0}, "trigger": null, "unsynced_writes": "lose", "downtime": "0s"}})
 }
 
@@ -23,7 +23,7 @@ fn create_offline_period() -> Value {
     json!({"offline": {"client": 0, "duration": "1s", "silent": false}})
 }
 
-fn create_shrunk_failure(oracle: &str, kind: &str, faults: &[Value]) -> ShrunkFailure {
+pub fn create_shrunk_failure(oracle: &str, kind: &str, faults: &[Value]) -> ShrunkFailure {
     let steps = (1..)
         .zip(faults)
         .map(|(id, action)| json!({"id": id, "at": "0s", "action": action}));
@@ -47,7 +47,7 @@ fn create_shrunk_failure(oracle: &str, kind: &str, faults: &[Value]) -> ShrunkFa
 }
 
 /// The seeds from `first_seed` on fail with `failures`, on `machine`.
-async fn save_failures(
+pub async fn save_failures(
     farm: &TestFarm,
     campaign: CampaignId,
     machine: &str,

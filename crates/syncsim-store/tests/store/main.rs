@@ -17,6 +17,7 @@ mod gates;
 mod history;
 mod metrics;
 mod restore;
+mod retention;
 mod speculation;
 mod timeline;
 mod verdicts;

@@ -49,6 +49,11 @@ impl MemoryFile {
         self.length
     }
 
+    /// A hole takes no space.
+    pub fn count_used_bytes(&self) -> u64 {
+        (self.pages.len() * PAGE_BYTES) as u64
+    }
+
     pub fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
         if offset + buffer.len() as u64 > self.length {
             return Err(io::ErrorKind::UnexpectedEof.into());

@@ -21,6 +21,13 @@ impl DiskImage {
         &self.directory
     }
 
+    pub fn count_used_bytes(&self) -> u64 {
+        let numbers = self.directory.values();
+        numbers
+            .map(|&number| self.files[number].count_used_bytes())
+            .sum()
+    }
+
     pub fn change_directory(&mut self) -> &mut Directory {
         self.earlier_directories.push(self.directory.clone());
         &mut self.directory

@@ -17,7 +17,7 @@ use self::image::FileNumber;
 use crate::process::Process;
 use crate::random::Random;
 
-const AVAILABLE_BYTES: u64 = 1 << 40;
+const DEFAULT_CAPACITY_BYTES: u64 = 1 << 40;
 
 /// What happens at a later write or sync.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -30,6 +30,7 @@ pub enum DiskFault {
 #[derive(Debug, Default)]
 pub struct DiskState {
     pub image: DiskImage,
+    pub capacity_bytes: Option<u64>,
     /// A fault, and the number of writes and syncs that succeed before it.
     pub scheduled_fault: Option<(DiskFault, u64)>,
     pub slow_until: Option<Instant>,
@@ -137,7 +138,9 @@ impl Disk for MemoryDisk {
     }
 
     fn get_available_bytes(&self) -> io::Result<u64> {
-        Ok(AVAILABLE_BYTES)
+        let state = self.state.lock().unwrap();
+        let capacity_bytes = state.capacity_bytes.unwrap_or(DEFAULT_CAPACITY_BYTES);
+        Ok(capacity_bytes.saturating_sub(state.image.count_used_bytes()))
     }
 
     fn run_blocking(&self, task: Box<dyn FnOnce() + Send>) -> BoxFuture<'static, ()> {

@@ -116,9 +116,21 @@ impl Record {
             "it has fewer seeds than were submitted".into()
         } else if !is_open && last_leased_seed > status.spec.seeds.get_last() {
             format!("its final range lacks the leased seed {last_leased_seed:?}")
-        } else if counts.result_count < confirmed_count && !campaign.is_cancel_requested {
+        } else if counts.result_count < confirmed_count
+            // Neither a canceled nor an expired campaign saves a late result.
+            && !campaign.is_cancel_requested
+            && !status.overview.is_expired()
+        {
             format!("results are lost: {confirmed_count} were confirmed")
-        } else if counts.result_count > sent_count && sent_at >= self.first_checked_event {
+        } else if status.overview.is_expired()
+            && !(self.allows_expiry && status.overview.state.has_ended())
+        {
+            "it has expired without a policy, or before its end".into()
+        } else if counts.result_count > sent_count
+            && sent_at >= self.first_checked_event
+            // Such a campaign still counts the results of the faulty machine.
+            && !status.overview.is_revised_after_expiry()
+        {
             format!("results are counted twice: {sent_count} were sent")
         } else if verdict_count + counts.pending_count != status.spec.seeds.count {
             "the counts do not add up to the seed count".into()
@@ -140,6 +152,7 @@ impl Record {
         let input_digest = self.campaigns[&id].spec.compute_input_digest();
         (self.campaigns.iter())
             .filter(|(_, other)| !other.is_cancel_requested && !other.is_delete_requested)
+            .filter(|&(&other_id, _)| other_id == id || !self.allows_expiry)
             .filter(|(_, other)| other.spec.compute_input_digest() == input_digest)
             .flat_map(|(&other_id, _)| self.list_results(other_id, seed))
             .filter(|result| result.is_confirmed_before(sent_at))

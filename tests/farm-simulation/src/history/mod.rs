@@ -51,6 +51,7 @@ struct Record {
     faulty_seeds: BTreeMap<Seed, BTreeSet<CampaignId>>,
     /// The replies to earlier requests may show results of the faulty machine.
     first_checked_event: EventNumber,
+    allows_expiry: bool,
     hasher: Xxh3Default,
     report: RunReport,
 }
@@ -91,6 +92,11 @@ impl History {
     pub fn resume_checks(&self) {
         let mut record = self.record.lock().unwrap();
         record.first_checked_event = record.event_count + 1;
+    }
+
+    /// From now on, a result need not be compared with those of other campaigns, which may have expired.
+    pub fn allow_expiry(&self) {
+        self.record.lock().unwrap().allows_expiry = true;
     }
 
     pub fn has_violation(&self) -> bool {

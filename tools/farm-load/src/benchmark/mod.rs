@@ -11,6 +11,7 @@ pub mod reconnect;
 pub mod replacement;
 pub mod retention;
 pub mod throughput;
+pub mod year;
 
 use std::time::Duration;
 

@@ -1,13 +1,12 @@
 //! Restart, lookup, memory and catch-up with many stored verdicts.
 
-use std::fs::{self, File};
+use std::fs;
 use std::os::unix::fs::MetadataExt;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
-use rustix::fs::{Advice, fadvise};
 use syncsim_core::id::Seed;
-use syncsim_farm::id::{CampaignId, SeedRange, StoreId};
+use syncsim_farm::id::{CampaignId, SeedRange};
 use syncsim_farm::limits::{MAX_SEED_COUNT, MAX_WAIT};
 use syncsim_farm::message::{Request, Response};
 
@@ -55,7 +54,7 @@ pub async fn run_benchmark(arguments: Arguments) -> Result<()> {
     )
     .await?;
     let leader = cluster.find_leader().await?;
-    evict_from_page_cache(&cluster, leader)?;
+    cluster.evict_from_page_cache(leader)?;
     let latencies = fleet.measure_during("during lookups", look_up_seeds(&cluster, &campaigns));
     println!(
         "lookup from a cold page cache: {}",
@@ -64,7 +63,7 @@ pub async fn run_benchmark(arguments: Arguments) -> Result<()> {
 
     let follower = leader % arguments.cluster.store_count + 1;
     cluster.kill_node(follower);
-    evict_from_page_cache(&cluster, follower)?;
+    cluster.evict_from_page_cache(follower)?;
     cluster.start_node(follower)?;
     let label = "until a killed node has restarted from a cold page cache";
     fleet
@@ -104,11 +103,6 @@ async fn fill_store(cluster: &Cluster, verdict_count: u64) -> Result<Vec<(Campai
     }
     fleet.print_period("filling", start..Instant::now());
     Ok(campaigns)
-}
-
-fn evict_from_page_cache(cluster: &Cluster, id: StoreId) -> Result<()> {
-    let file = File::open(cluster.load_config(id)?.data_directory.join("state.redb"))?;
-    Ok(fadvise(&file, 0, None, Advice::DontNeed)?)
 }
 
 async fn look_up_seeds(

@@ -50,6 +50,7 @@ struct FarmReport {
     workers: Option<Vec<WorkerReport>>,
     queues: Vec<TeamQueue>,
     blocked_teams: Vec<BlockedTeam>,
+    retention_error: Option<String>,
     /// The nodes that are running on this machine from this directory.
     processes: Vec<NodeProcess>,
 }
@@ -294,6 +295,10 @@ async fn query_farm(
             .iter()
             .flat_map(|status| status.blocked_teams.clone()))
         .collect(),
+        retention_error: result
+            .as_ref()
+            .ok()
+            .and_then(|status| status.retention_error.clone()),
         queues: result.map(|status| status.queues).unwrap_or_default(),
         processes,
     }
@@ -332,6 +337,10 @@ fn format_report(report: &FarmReport) -> String {
         ));
     }
     lines.extend(report.diagnosis.advice.iter().cloned());
+    if let Some(error) = &report.retention_error {
+        let error = escape_control_characters(error);
+        lines.push(format!("  warning: no campaign expires, because {error}"));
+    }
     let certificates = report.certificates.iter();
     if let Some(first) = certificates
         .clone()

@@ -9,11 +9,17 @@ use crate::state::seed::{SeedDetail, SeedState};
 use crate::state::slot::Slot;
 
 impl SeedState {
+    /// Returns the machine of each record, with repetitions.
+    pub(in crate::state) fn list_machines(&self) -> impl Iterator<Item = MachineId> {
+        let origins = self.slot.origins.iter().chain(&self.detail.origins);
+        origins
+            .map(|origin| origin.machine)
+            .chain(self.detail.attempt_machines.iter().copied())
+            .chain(self.detail.list_shrink_machines().copied())
+    }
+
     pub(super) fn has_record_of(&self, machine: MachineId) -> bool {
-        let mut origins = self.slot.origins.iter().chain(&self.detail.origins);
-        origins.any(|origin| origin.machine == machine)
-            || self.detail.attempt_machines.contains(&machine)
-            || self.detail.list_shrink_machines().any(|&it| it == machine)
+        self.list_machines().any(|other| other == machine)
     }
 
     /// Returns whether the campaign has a result that differs from all those that the seed stores.

@@ -212,7 +212,7 @@ impl Transaction<'_> {
         let ids = self.rows.list_keys(prefix, key::read_last_number)?;
         let mut groups = [Vec::new(), Vec::new()];
         for &id in &ids {
-            if let Some(campaign) = self.rows.get_campaign(CampaignId(id))? {
+            if let Some(campaign) = self.rows.find_full_campaign(CampaignId(id))? {
                 let block = self.rows.get_block(&campaign, block_index)?;
                 let is_downgraded = self.rows.has_downgraded_results(&campaign)?;
                 groups[usize::from(is_downgraded)].push((campaign, block));

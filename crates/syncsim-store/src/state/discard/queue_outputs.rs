@@ -88,6 +88,14 @@ impl Transaction<'_> {
         })?;
         for mut campaign in campaigns {
             let id = campaign.get_id();
+            if campaign.overview.is_expired() {
+                // A later campaign has the machine's records only as new ones, which count.
+                if id <= last_campaign && self.rows.remove_expired_machine(id, machine)? {
+                    campaign.overview.revision += 1;
+                    self.rows.put_campaign(&campaign)?;
+                }
+                continue;
+            }
             if id <= last_campaign && self.discard_gate_records(&mut campaign, machine)? {
                 campaign.overview.revision += 1;
                 self.rows.put(key::encode_revised_marker(id, machine), &());

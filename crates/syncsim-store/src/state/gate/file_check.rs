@@ -27,6 +27,15 @@ impl Rows {
         Ok(history.unwrap_or_default())
     }
 
+    pub(in crate::state) fn list_file_check_machines(
+        &self,
+        campaign: CampaignId,
+        index: GateIndex,
+    ) -> Result<Vec<MachineId>, StoreError> {
+        let history = self.get_file_check_history(campaign, index)?;
+        Ok(Vec::from_iter(history.machines))
+    }
+
     pub(super) fn create_file_check_event(
         &self,
         campaign: &Campaign,

@@ -38,6 +38,7 @@ impl Transaction<'_> {
         if known_index.is_some() && repetition == Repetition::Ignored {
             return Ok(());
         }
+        campaign.overview.require_results()?;
         self.check_gate_admission(&campaign, limits)?;
         if let Some(index) = known_index {
             self.resume_gate(&mut campaign, index)?;
@@ -213,20 +214,14 @@ impl Transaction<'_> {
         }
     }
 
-    /// Releases what the gates of a deleted campaign hold outside its data rows.
-    pub(in crate::state) fn delete_gates(
-        &mut self,
-        campaign: &mut Campaign,
-    ) -> Result<(), StoreError> {
+    /// Ends all work of the gates of a campaign whose data rows will be removed.
+    pub(in crate::state) fn stop_gates(&mut self, campaign: &mut Campaign) {
         self.cancel_gates(campaign);
         for index in campaign.list_gate_indexes() {
-            for build in campaign.get_gate(index).spec.list_builds() {
-                self.change_reference_count(&campaign.overview.team, build.digest, -1)?;
-            }
+            campaign.get_gate_mut(index).scan = None;
             self.rows
                 .remove(key::encode_gate_scan(campaign.get_id(), index));
         }
-        Ok(())
     }
 }
 

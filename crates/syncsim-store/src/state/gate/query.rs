@@ -101,8 +101,8 @@ impl Rows {
         digest: Digest,
     ) -> Result<Payload, RequestError> {
         let campaign = match team {
-            Some(team) => Some(self.get_team_campaign(team, id)?),
-            None => self.get_campaign(id)?,
+            Some(team) => Some(self.get_full_campaign(team, id)?),
+            None => self.find_full_campaign(id)?,
         };
         let key = campaign.and_then(|campaign| {
             campaign.list_gate_indexes().find_map(|index| {
@@ -126,7 +126,8 @@ impl Rows {
         kind: TaskKind,
         seed: Seed,
     ) -> Result<Option<GateTaskInput>, StoreError> {
-        let (Some(campaign), Some(index)) = (self.get_campaign(campaign_id)?, kind.get_gate())
+        let (Some(campaign), Some(index)) =
+            (self.find_full_campaign(campaign_id)?, kind.get_gate())
         else {
             return Ok(None);
         };
