@@ -49,6 +49,11 @@ The gate already does that for known failures, so the summary keeps those result
 | The rate of its last campaign | One of many campaigns of 20 seeds hits a rare bug, whose rate then seems to be 5%. |
 | Count all later seeds | The fixed seeds of a job for each commit count again each time. A seed that fails otherwise masks the problem. |
 | Any pass of its file | The file passed while the problem still occurred, so it was not the whole problem. |
+| The absence of its ID | Its campaign did not shrink, or only partly. The next build's minimal plans had other signatures and got another ID, so a bug that still failed was `fixed`. |
+| Only an occurrence marks a build | The gate found that the file still fails, and a second campaign of that build had no gate and passed. |
+
+An independent test found the last two. A summary now has each problem's symptoms, and any later failure with one of them invalidates the evidence before it. The cost is that two bugs
+with one symptom are confirmed only together. Failures of other symptoms can mask exactly the problem's seeds, so passes count only if the gate has run extra plans for those failures.
 
 Engine options are no part of a workload. An option is a usual way to fix a bug, and the store does not know a build's options. Labels must separate such campaigns.
 

@@ -215,7 +215,7 @@ impl ProblemHistory {
                     .to_owned()
             }
             (None, _) => {
-                "Unconfirmed: later builds have not shown it, but too few of their seeds count as evidence."
+                "Unconfirmed: later builds have not shown it, but too few of their seeds pass, or another failure may belong to it."
                     .to_owned()
             }
         }

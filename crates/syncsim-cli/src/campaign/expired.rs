@@ -29,7 +29,10 @@ pub async fn print_expired_status(
         summary_problems: problems,
     };
     let is_revised = status.overview.is_revised_after_expiry();
-    let code = entry.summary.as_ref().and_then(|it| it.exit_status);
+    let code = entry
+        .summary
+        .as_ref()
+        .and_then(|it| it.submitted_exit_status);
     let exit_status = match code.filter(|_| !is_revised) {
         Some(0) => ExitStatus::Success,
         Some(1) => ExitStatus::Failure,

@@ -164,6 +164,20 @@ fn problem_is_followed_from_its_regression_through_its_acceptance_to_its_fix() {
 }
 
 #[test]
+fn problem_without_a_minimal_plan_is_not_fixed_while_its_bug_fails() {
+    let workspace = Workspace::new();
+    let _guard = start_farm(&workspace);
+    run_night(&workspace, 1, &[KNOWN_BUG], "--max-shrink-count 0");
+    run_night(&workspace, 2, &[KNOWN_BUG], "--shrink-timeout 1ms");
+    // The option has its default value, so it changes only the build's digest.
+    run_night(&workspace, 3, &[KNOWN_BUG], "--engine-option clones=false");
+    let history = read_history(&workspace, "");
+    let states = list_values(&history["problems"], "state");
+    assert!(states.contains(&&json!("unconfirmed")), "{history:#}");
+    assert!(!states.contains(&&json!("fixed")), "{history:#}");
+}
+
+#[test]
 fn labels_select_campaigns_and_stay_text() {
     let workspace = Workspace::new();
     let _guard = start_farm(&workspace);

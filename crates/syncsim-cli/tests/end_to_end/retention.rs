@@ -28,6 +28,12 @@ fn every_command_says_that_a_campaign_has_expired_and_then_that_it_is_revised() 
     let run = format!("run {SPEC} --label event=pull_request --output-directory out");
     let summary = workspace.run_json_command(&run, 1);
     let campaign = summary["campaign_id"].as_str().unwrap();
+    // This later gate has another exit status, which does not change that of `wait`.
+    let gate = "--known-failures night/failures --baseline night";
+    workspace.run_command(
+        &format!("campaign export {campaign} --farm farm --output-directory gated {gate}"),
+        5,
+    );
     workspace.run_command("farm down farm", 0);
     let config_path = "farm/store-1/store.toml";
     workspace.write_file(config_path, workspace.read_text(config_path) + POLICY);

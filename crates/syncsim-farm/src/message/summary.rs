@@ -59,6 +59,8 @@ pub struct ProblemSummary {
     pub example_seed: Seed,
     /// `None` if the example has no shrunk plan.
     pub example_step_count: Option<u32>,
+    /// The digests of its failures' symptoms, ascending.
+    pub symptoms: Vec<Digest>,
 }
 
 /// What the known failures of one problem do on the campaign's build. With several files, the first variant that
@@ -81,6 +83,8 @@ pub struct CampaignSummary {
     /// With the last complete gate, if there is one. It is `None` if the leader could not read the campaign's
     /// documents, such as the conclusions of another triage version.
     pub exit_status: Option<u8>,
+    /// That of `campaign wait`, which no later gate changes.
+    pub submitted_exit_status: Option<u8>,
     pub build: BuildDigest,
     pub seeds: SeedRange,
     pub engine_name: String,

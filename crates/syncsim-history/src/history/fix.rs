@@ -1,7 +1,7 @@
 //! Decides whether a problem is fixed.
 //!
 //! A campaign *shows* a problem if it has an occurrence, if the problem's known failure fails on its build, or if
-//! another campaign of that build has an occurrence. Only the campaigns after the last such one count:
+//! another campaign of that build does. Only the campaigns after the last such one count:
 //!
 //! | First row that applies to them | State |
 //! | --- | --- |
@@ -9,11 +9,14 @@
 //! | So many seeds of its workload pass that its rate makes their passes improbable | `Fixed` |
 //! | One has its workload | `Unconfirmed` |
 //! | Otherwise | `Open` |
+//!
+//! The first two rows use only the campaigns that [`list_conclusive_entries`] returns.
 
 use std::collections::BTreeSet;
 
 use rangemap::RangeInclusiveSet;
-use syncsim_farm::message::{CampaignSummary, FileResult, HistoryEntry, ProblemId};
+use syncsim_farm::id::CampaignId;
+use syncsim_farm::message::{CampaignSummary, FileResult, HistoryEntry, ProblemId, ProblemStatus};
 use syncsim_report::history::{FixEvidence, Occurrence, ProblemState};
 
 const MAX_FIX_PROBABILITY: f64 = 0.001;
@@ -36,45 +39,106 @@ fn find_file_result(summary: &CampaignSummary, problem: ProblemId) -> Option<Fil
     Some(results[index].1)
 }
 
-/// `entries` ascend, and so do the problem's `occurrences`.
-pub(super) fn decide_state(
+fn find_last_file_result<'a>(
+    entries: impl DoubleEndedIterator<Item = &'a HistoryEntry>,
+    problem: ProblemId,
+) -> Option<(CampaignId, FileResult)> {
+    entries.rev().find_map(|entry| {
+        let result = find_file_result(entry.summary.as_ref()?, problem)?;
+        Some((entry.overview.id, result))
+    })
+}
+
+/// Returns a filter for the campaigns of each build with a summary in `entries` that satisfies `predicate`.
+fn create_build_filter(
     entries: &[HistoryEntry],
+    predicate: impl Fn(&CampaignSummary) -> bool,
+) -> impl Fn(&HistoryEntry) -> bool {
+    let summaries = entries.iter().filter_map(|entry| entry.summary.as_ref());
+    let builds = BTreeSet::from_iter(summaries.filter(|it| predicate(it)).map(|it| it.build));
+    move |entry| {
+        entry
+            .summary
+            .as_ref()
+            .is_some_and(|it| builds.contains(&it.build))
+    }
+}
+
+/// Returns the campaigns from `first_index` on whose build has no failure that could belong to `problem`.
+fn list_conclusive_entries<'a>(
+    entries: &'a [HistoryEntry],
+    first_index: usize,
+    problem: ProblemId,
+    engine_name: &str,
+) -> Vec<&'a HistoryEntry> {
+    let summaries = entries.iter().filter_map(|entry| entry.summary.as_ref());
+    let occurrences = summaries
+        .flat_map(|it| &it.problems)
+        .filter(|it| it.id == problem);
+    let symptoms = BTreeSet::from_iter(occurrences.flat_map(|it| &it.symptoms));
+    // One bug has other signatures, and so may have another problem, if its plans are shrunk less or differently.
+    let has_similar_failure = create_build_filter(entries, |summary| {
+        let mut other_symptoms = summary.problems.iter().flat_map(|it| &it.symptoms);
+        summary.engine_name == engine_name
+            && (other_symptoms.any(|it| symptoms.contains(it))
+                || find_file_result(summary, problem) == Some(FileResult::Changed))
+    });
+    // Such a failure says nothing about one problem, so it does not invalidate the evidence of earlier builds.
+    let has_unattributed_failure = create_build_filter(entries, |summary| {
+        summary.unclassified_count + summary.counts.harness_error_count > 0
+            || summary.exit_status == Some(3)
+    });
+    let is_conclusive = |entry: &&HistoryEntry| {
+        entry.is_current
+            && !has_unattributed_failure(entry)
+            && entry.summary.as_ref().is_some_and(|summary| {
+                summary.engine_name == engine_name && matches!(summary.exit_status, Some(0 | 1 | 5))
+            })
+    };
+    let later = &entries[first_index..];
+    let start = later
+        .iter()
+        .rposition(has_similar_failure)
+        .map_or(0, |index| index + 1);
+    later[start..].iter().filter(is_conclusive).collect()
+}
+
+/// `entries` ascend, and so do the problem's `occurrences`.
+pub(super) fn decide_state<'a>(
+    entries: &'a [HistoryEntry],
     problem: ProblemId,
     occurrences: &[Occurrence],
 ) -> (ProblemState, Option<FixEvidence>) {
     let last = occurrences.last().expect("a problem has occurred");
     let last_summary = get_summary(entries, last);
-    let builds = BTreeSet::from_iter(occurrences.iter().map(|it| get_summary(entries, it).build));
-    let shows_problem = |entry: &HistoryEntry| {
-        entry.summary.as_ref().is_some_and(|summary| {
-            builds.contains(&summary.build)
-                || find_file_result(summary, problem) == Some(FileResult::Failing)
-        })
-    };
-    let last_index = entries.iter().rposition(shows_problem);
+    let shows_problem = create_build_filter(entries, |summary| {
+        summary.problems.iter().any(|it| it.id == problem)
+            || find_file_result(summary, problem) == Some(FileResult::Failing)
+    });
+    let last_index = entries.iter().rposition(&shows_problem);
     let (earlier, later) = entries.split_at(last_index.expect("an occurrence shows it") + 1);
-    let later = Vec::from_iter(later.iter().filter_map(|entry| {
-        let summary = entry.summary.as_ref().filter(|_| entry.is_current)?;
-        (summary.engine_name == last_summary.engine_name).then_some((entry.overview.id, summary))
-    }));
+    let conclusive =
+        list_conclusive_entries(entries, earlier.len(), problem, &last_summary.engine_name);
 
     // A file that passed beside an occurrence is not the whole problem.
-    if find_file_result(last_summary, problem) != Some(FileResult::Passing)
-        && let Some((id, FileResult::Passing)) = later
-            .iter()
-            .rev()
-            .find_map(|(id, summary)| Some((id, find_file_result(summary, problem)?)))
+    let showing = earlier.iter().filter(|entry| shows_problem(entry));
+    let earlier_result = find_last_file_result(showing, problem).map(|(_, result)| result);
+    if earlier_result != Some(FileResult::Passing)
+        && let Some((id, FileResult::Passing)) =
+            find_last_file_result(conclusive.iter().copied(), problem)
     {
         let campaign_id = id.to_string();
         let evidence = FixEvidence::KnownFailurePasses { campaign_id };
         return (ProblemState::Fixed, Some(evidence));
     }
-    let summaries = later.iter().map(|(_, summary)| *summary);
-    let comparable = Vec::from_iter(summaries.filter(|it| it.workload == last_summary.workload));
-    if comparable.is_empty() {
+    let find_comparable = |entry: &'a HistoryEntry| {
+        let summary = entry.summary.as_ref();
+        summary.filter(|it| entry.is_current && it.workload == last_summary.workload)
+    };
+    if later.iter().find_map(find_comparable).is_none() {
         return (ProblemState::Open, None);
     }
-    let seed_count = count_distinct_passes(&comparable);
+    let seed_count = count_distinct_passes(conclusive.into_iter().filter_map(find_comparable));
     let probability = compute_absence_probability(earlier, occurrences, seed_count);
     if probability > MAX_FIX_PROBABILITY {
         return (ProblemState::Unconfirmed, None);
@@ -87,12 +151,13 @@ pub(super) fn decide_state(
 }
 
 /// A seed that fails otherwise may mask the problem, and a repeated seed tests nothing new.
-fn count_distinct_passes(summaries: &[&CampaignSummary]) -> u64 {
+fn count_distinct_passes<'a>(summaries: impl Iterator<Item = &'a CampaignSummary>) -> u64 {
     let mut counted_seeds = RangeInclusiveSet::new();
     let mut pass_count = 0;
     for summary in summaries {
-        // A harness error may be a new form of the problem, and so may an unclassified failure.
-        if !matches!(summary.exit_status, Some(0 | 1 | 5)) || summary.unclassified_count > 0 {
+        // Such failures may end exactly the seeds that have the problem. The gate looks behind all other ones.
+        let mut statuses = summary.problems.iter().map(|it| it.status);
+        if statuses.any(|it| matches!(it, ProblemStatus::Regression | ProblemStatus::New)) {
             continue;
         }
         let Some(last) = summary.seeds.get_last() else {

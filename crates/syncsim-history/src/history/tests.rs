@@ -54,12 +54,14 @@ impl Night {
             masked_count: 0,
             example_seed: Seed(0),
             example_step_count: Some(1),
+            symptoms: vec![Digest([0; 32])],
         };
         let mut summary = CampaignSummary {
             source: Digest([0; 32]),
             revision: 0,
             counts,
             exit_status: Some(u8::from(self.failure_count > 0)),
+            submitted_exit_status: None,
             build: BuildDigest([index; 32]),
             seeds: SeedRange {
                 first: Seed(u64::from(index) << 32),
@@ -88,6 +90,7 @@ impl Night {
 fn follow_problem(nights: &[Night]) -> ProblemHistory {
     let entries = Vec::from_iter((0..).zip(nights).map(|(index, it)| it.to_entry(index)));
     let mut history = create_history(&entries, Labels::default(), None, false);
+    history.problems.retain(|it| it.id == PROBLEM.to_string());
     assert_eq!(history.problems.len(), 1);
     history.problems.remove(0)
 }
@@ -158,6 +161,77 @@ fn known_failure_decides_what_seeds_cannot() {
         it.file_results.push((PROBLEM, FileResult::Passing));
     });
     assert_state(&[RED, other_engine], Open);
+}
+
+fn add_passing_file(summary: &mut CampaignSummary) {
+    summary.file_results.push((PROBLEM, FileResult::Passing));
+}
+
+/// Attributes the campaign's failures to another problem.
+fn replace_problem(summary: &mut CampaignSummary, symptom: u8, status: ProblemStatus) {
+    let problem = &mut summary.problems[0];
+    problem.id = ProblemId(8);
+    problem.symptoms = vec![Digest([symptom; 32])];
+    problem.status = status;
+}
+
+#[test]
+fn failure_of_another_problem_with_the_symptom_prevents_a_fix() {
+    let similar = RED.with_change(|it| replace_problem(it, 0, ProblemStatus::Known));
+    assert_state(&[RED, similar], Unconfirmed);
+    assert_state(&[RED, GREEN, similar], Unconfirmed);
+    assert_state(&[RED, similar, GREEN], Fixed);
+    let same_build = GREEN.with_change(|it| it.build = BuildDigest([1; 32]));
+    assert_state(&[RED, similar, same_build], Unconfirmed);
+    let with_file = RED.with_change(|it| {
+        replace_problem(it, 0, ProblemStatus::Known);
+        add_passing_file(it);
+    });
+    assert_state(&[RED, with_file], Unconfirmed);
+}
+
+#[test]
+fn failure_that_may_mask_the_problem_leaves_only_its_file_as_evidence() {
+    let masking = RED.with_change(|it| replace_problem(it, 1, ProblemStatus::New));
+    assert_state(&[RED, masking], Unconfirmed);
+    let examined = RED.with_change(|it| replace_problem(it, 1, ProblemStatus::Known));
+    assert_state(&[RED, examined], Fixed);
+    let with_file = RED.with_change(|it| {
+        replace_problem(it, 1, ProblemStatus::New);
+        add_passing_file(it);
+    });
+    assert_state(&[RED, with_file], Fixed);
+}
+
+#[test]
+fn build_with_an_unattributed_failure_gives_no_evidence() {
+    let same_build = GREEN.with_change(|it| {
+        it.build = BuildDigest([1; 32]);
+        add_passing_file(it);
+    });
+    let changes: [fn(&mut CampaignSummary); 4] = [
+        |it| it.unclassified_count = 1,
+        |it| it.counts.harness_error_count = 1,
+        |it| it.exit_status = Some(3),
+        |it| it.file_results.push((PROBLEM, FileResult::Changed)),
+    ];
+    for change in changes {
+        assert_state(&[RED, SMALL.with_change(change), same_build], Unconfirmed);
+    }
+    let incomplete = SMALL.with_change(|it| {
+        it.exit_status = Some(4);
+        add_passing_file(it);
+    });
+    assert_state(&[RED, incomplete], Unconfirmed);
+}
+
+#[test]
+fn file_result_applies_to_campaigns_without_a_gate() {
+    let failing = SMALL.with_change(|it| it.file_results.push((PROBLEM, FileResult::Failing)));
+    let same_build = GREEN.with_change(|it| it.build = BuildDigest([1; 32]));
+    assert_state(&[RED, failing, same_build], Open);
+    let [red, small] = [RED, SMALL].map(|it| it.with_change(add_passing_file));
+    assert_state(&[red, RED, small], Unconfirmed);
 }
 
 #[test]

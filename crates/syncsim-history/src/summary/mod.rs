@@ -68,6 +68,7 @@ impl SummaryRecord {
                 revision: status.overview.revision,
                 counts: status.overview.counts,
                 exit_status: None,
+                submitted_exit_status: None,
                 build: spec.build,
                 seeds: spec.seeds,
                 engine_name: truncate_text(engine_name, MAX_ENGINE_NAME_LENGTH).into_owned(),
@@ -218,18 +219,25 @@ impl Summarizer {
         query
     }
 
+    /// Returns `None` if the gate is unreadable.
+    pub fn compute_exit_status(&self, status: &CampaignStatus) -> Option<u8> {
+        let counts = status.overview.counts;
+        let mut tally = self.tally;
+        if let Some(tally) = &mut tally {
+            let unshrunk_count = counts.fail_count.saturating_sub(counts.shrunk_count);
+            tally.add_unjudged_seeds(counts.fail_count, self.conclusion_count, unshrunk_count);
+        }
+        (!self.has_unreadable_gate).then(|| get_exit_status(decide_outcome(status, tally)))
+    }
+
+    /// The caller replaces `submitted_exit_status` if this summarizer's gate is a later one.
     pub fn finish(
-        mut self,
+        self,
         status: &CampaignStatus,
         source: Digest,
         registry: &Registry,
     ) -> SummaryRecord {
-        let counts = status.overview.counts;
-        if let Some(tally) = &mut self.tally {
-            let unshrunk_count = counts.fail_count.saturating_sub(counts.shrunk_count);
-            tally.add_unjudged_seeds(counts.fail_count, self.conclusion_count, unshrunk_count);
-        }
-        let exit_status = get_exit_status(decide_outcome(status, self.tally));
+        let exit_status = self.compute_exit_status(status);
         let resolver = ProblemResolver::new(registry, &self.table.groups);
         let list = list_problems(&self.table, &resolver);
         let mut file_results = BTreeMap::new();
@@ -240,7 +248,8 @@ impl Summarizer {
         }
         SummaryRecord {
             summary: CampaignSummary {
-                exit_status: (!self.has_unreadable_gate).then_some(exit_status),
+                exit_status,
+                submitted_exit_status: exit_status,
                 problems: list.problems,
                 unclassified_count: list.unclassified_count,
                 file_results: file_results.into_iter().collect(),

@@ -1,7 +1,7 @@
 //! Merges the groups of each problem, and keeps the most urgent problems that fit into one log entry.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use syncsim_farm::document::Document;
 use syncsim_farm::message::{ProblemId, ProblemSummary};
@@ -9,7 +9,7 @@ use syncsim_farm::message::{ProblemId, ProblemSummary};
 use super::example::ProblemExample;
 use super::groups::{Group, GroupKey, GroupTable, MAX_EXAMPLE_BYTES};
 use super::identity::{ProblemResolver, create_single_problem};
-use super::registry::{KnownProblem, compute_signature_digest};
+use super::registry::{KnownProblem, compute_signature_digest, compute_symptom_digest};
 
 pub(super) const MAX_PROBLEM_COUNT: usize = 200;
 const MAX_TOTAL_EXAMPLE_BYTES: usize = 2 * MAX_EXAMPLE_BYTES;
@@ -39,6 +39,8 @@ impl Members<'_> {
             (key.status, Reverse(group.count_members()), step_count)
         };
         let (key, group) = groups().min_by_key(rank_group).expect("it has a group");
+        let symptoms =
+            groups().map(|(key, _)| compute_symptom_digest(&key.signature.get_symptom()));
         let summary = ProblemSummary {
             id: self.problem.id,
             title: self.problem.title.clone(),
@@ -47,6 +49,7 @@ impl Members<'_> {
             masked_count: groups().map(|(_, group)| group.masked_count).sum(),
             example_seed: group.example.seed,
             example_step_count: group.count_example_steps().map(|count| count as u32),
+            symptoms: Vec::from_iter(BTreeSet::from_iter(symptoms)),
         };
         let shrunk_keys = groups().map(|(key, _)| key).filter(|key| key.is_shrunk);
         let example = ProblemExample {

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use futures_util::future::try_join_all;
 use syncsim_core::id::Seed;
-use syncsim_farm::id::{CampaignId, Digest};
+use syncsim_farm::id::{CampaignId, Digest, GateIndex};
 use syncsim_farm::identity::TeamName;
 use syncsim_farm::message::{CampaignStatus, JudgementEntry, Page};
 use syncsim_history::{Summarizer, SummaryRecord};
@@ -50,13 +50,14 @@ struct CampaignReader<'a> {
     source: Digest,
 }
 
-/// Returns an empty page for a campaign without a gate.
+/// Returns an empty page if `gate` is `None`.
 fn list_judgements(
     rows: &Rows,
     campaign: &Campaign,
+    gate: Option<GateIndex>,
     first: Seed,
 ) -> Result<Page<JudgementEntry>, StoreError> {
-    let Some(gate) = campaign.find_summarized_gate() else {
+    let Some(gate) = gate else {
         return Ok(Page {
             revision: campaign.overview.revision,
             entries: Vec::new(),
@@ -64,7 +65,7 @@ fn list_judgements(
         });
     };
     let page = separate_errors(rows.list_judgements(campaign, gate, first))?;
-    Ok(page.expect("the campaign has its summarized gate"))
+    Ok(page.expect("the campaign has the gate"))
 }
 
 impl CampaignReader<'_> {
@@ -94,24 +95,53 @@ impl CampaignReader<'_> {
         &self,
         status: CampaignStatus,
     ) -> Result<SummaryRecord, Interruption> {
-        let gate = self.read(|rows, campaign| rows.find_summarized_gate_data(&campaign));
-        let gate = gate.await?;
-        let summarizer = self.compute(move || Summarizer::new(gate.as_ref())).await?;
-        let summarizer = self.add_samples(summarizer).await?;
-        let summarizer = self.add_failures(summarizer).await?;
+        let gate = self.read(|_, it| Ok(it.find_summarized_gate())).await?;
+        let submitted_gate = status
+            .gates
+            .iter()
+            .find(|it| it.is_submitted)
+            .map(|it| it.index);
+        let mut submitted_exit_status = None;
+        if submitted_gate != gate {
+            let summarizer = self.read_failures(submitted_gate).await?;
+            let status = status.clone();
+            let compute_exit_status = move || summarizer.compute_exit_status(&status);
+            submitted_exit_status = Some(self.compute(compute_exit_status).await?);
+        }
+        let summarizer = self.read_failures(gate).await?;
         let add_query = move || (summarizer.create_registry_query(), summarizer);
         let (query, summarizer) = self.compute(add_query).await?;
         let registry = self.read(move |rows, it| rows.read_registry(&it.overview.team, &query));
         let registry = registry.await?;
         let source = self.source;
-        self.compute(move || summarizer.finish(&status, source, &registry))
-            .await
+        let create_record = move || summarizer.finish(&status, source, &registry);
+        let mut record = self.compute(create_record).await?;
+        if let Some(exit_status) = submitted_exit_status {
+            record.summary.submitted_exit_status = exit_status;
+        }
+        Ok(record)
     }
 
-    async fn add_samples(&self, mut summarizer: Summarizer) -> Result<Summarizer, Interruption> {
+    async fn read_failures(&self, gate: Option<GateIndex>) -> Result<Summarizer, Interruption> {
+        let data = self.read(move |rows, campaign| {
+            gate.map(|index| rows.read_summarizer_input(&campaign, index))
+                .transpose()
+        });
+        let data = data.await?;
+        let summarizer = self.compute(move || Summarizer::new(data.as_ref())).await?;
+        let summarizer = self.add_samples(summarizer, gate).await?;
+        self.add_failures(summarizer, gate).await
+    }
+
+    async fn add_samples(
+        &self,
+        mut summarizer: Summarizer,
+        gate: Option<GateIndex>,
+    ) -> Result<Summarizer, Interruption> {
         let mut next = Some(Seed(0));
         while let Some(first) = next {
-            let page = self.read(move |rows, campaign| list_judgements(rows, &campaign, first));
+            let page =
+                self.read(move |rows, campaign| list_judgements(rows, &campaign, gate, first));
             let page = page.await?;
             next = page.next;
             let add_page = move || {
@@ -123,12 +153,16 @@ impl CampaignReader<'_> {
         Ok(summarizer)
     }
 
-    async fn add_failures(&self, mut summarizer: Summarizer) -> Result<Summarizer, Interruption> {
+    async fn add_failures(
+        &self,
+        mut summarizer: Summarizer,
+        gate: Option<GateIndex>,
+    ) -> Result<Summarizer, Interruption> {
         let mut next = Some(Seed(0));
         while let Some(first) = next {
             let list_pages = move |rows: &Rows, campaign| {
                 let failures = rows.list_failures(&campaign, first, FAILURE_PAGE_COUNT)?;
-                Ok((failures, list_judgements(rows, &campaign, first)?))
+                Ok((failures, list_judgements(rows, &campaign, gate, first)?))
             };
             let (mut failures, judgements) = self.read(list_pages).await?;
             // Only the seeds that both pages cover are complete.

@@ -135,19 +135,17 @@ impl Rows {
         Ok(campaign.filter(|it| it.can_be_summarized() && it.compute_summary_source() == source))
     }
 
-    pub fn find_summarized_gate_data(
+    pub fn read_summarizer_input(
         &self,
         campaign: &Campaign,
-    ) -> Result<Option<GateData>, StoreError> {
-        let Some(index) = campaign.find_summarized_gate() else {
-            return Ok(None);
-        };
+        index: GateIndex,
+    ) -> Result<GateData, StoreError> {
         let encode_key = |data| key::encode_gate_data(campaign.get_id(), data, index);
-        Ok(Some(GateData {
+        Ok(GateData {
             triage_version: campaign.get_gate(index).spec.triage_version,
             inputs: self.get_required(&encode_key(CampaignData::GateInputs))?,
             file_checks: self.get(&encode_key(CampaignData::FileChecks))?,
-        }))
+        })
     }
 
     pub fn read_registry(
