@@ -53,7 +53,8 @@ The gate already does that for known failures, so the summary keeps those result
 | Only an occurrence marks a build | The gate found that the file still fails, and a second campaign of that build had no gate and passed. |
 
 An independent test found the last two. A summary now has each problem's symptoms, and any later failure with one of them invalidates the evidence before it. The cost is that two bugs
-with one symptom are confirmed only together. Failures of other symptoms can mask exactly the problem's seeds, so passes count only if the gate has run extra plans for those failures.
+with one symptom are confirmed only together. All engine errors count as one symptom, because renaming a function changes their kind.
+Failures of other symptoms can mask exactly the problem's seeds, so passes count only if the gate has run extra plans for those failures.
 
 Engine options are no part of a workload. An option is a usual way to fix a bug, and the store does not know a build's options. Labels must separate such campaigns.
 

@@ -133,7 +133,11 @@ pub(super) fn decide_state<'a>(
     }
     let find_comparable = |entry: &'a HistoryEntry| {
         let summary = entry.summary.as_ref();
-        summary.filter(|it| entry.is_current && it.workload == last_summary.workload)
+        summary.filter(|it| {
+            entry.is_current
+                && it.engine_name == last_summary.engine_name
+                && it.workload == last_summary.workload
+        })
     };
     if later.iter().find_map(find_comparable).is_none() {
         return (ProblemState::Open, None);

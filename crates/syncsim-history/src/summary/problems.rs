@@ -9,7 +9,7 @@ use syncsim_farm::message::{ProblemId, ProblemSummary};
 use super::example::ProblemExample;
 use super::groups::{Group, GroupKey, GroupTable, MAX_EXAMPLE_BYTES};
 use super::identity::{ProblemResolver, create_single_problem};
-use super::registry::{KnownProblem, compute_signature_digest, compute_symptom_digest};
+use super::registry::{KnownProblem, compute_signature_digest, compute_similarity_digest};
 
 pub(super) const MAX_PROBLEM_COUNT: usize = 200;
 const MAX_TOTAL_EXAMPLE_BYTES: usize = 2 * MAX_EXAMPLE_BYTES;
@@ -40,7 +40,7 @@ impl Members<'_> {
         };
         let (key, group) = groups().min_by_key(rank_group).expect("it has a group");
         let symptoms =
-            groups().map(|(key, _)| compute_symptom_digest(&key.signature.get_symptom()));
+            groups().map(|(key, _)| compute_similarity_digest(key.signature.get_symptom()));
         let summary = ProblemSummary {
             id: self.problem.id,
             title: self.problem.title.clone(),

@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
+use syncsim_core::result::Oracle;
 use syncsim_farm::document::Document;
 use syncsim_farm::id::Digest;
 use syncsim_farm::message::ProblemId;
@@ -47,9 +48,17 @@ fn format_symptom(symptom: &Symptom) -> String {
     format!("{oracle}\n{kind:?}")
 }
 
-/// Stores keep this digest and the next one, so their inputs must never change.
+/// Stores keep this digest and the next two, so their inputs must never change.
 pub(super) fn compute_symptom_digest(symptom: &Symptom) -> Digest {
     Digest::from_content(format_symptom(symptom).as_bytes())
+}
+
+/// The kind of an engine error has a function and a path, which a refactoring changes. So all of those are similar.
+pub(super) fn compute_similarity_digest(mut symptom: Symptom) -> Digest {
+    if symptom.oracle == Oracle::EngineError {
+        symptom.kind.clear();
+    }
+    compute_symptom_digest(&symptom)
 }
 
 pub(super) fn compute_signature_digest(signature: &FailureSignature) -> Digest {
