@@ -14,12 +14,14 @@ use std::cell::RefCell;
 use syncsim_core::plan::Plan;
 use syncsim_core::random::RandomKey;
 use syncsim_core::result::{ExecutionResult, HarnessErrorReason, Violation};
+use syncsim_runner::failure::variants::{compute_variant_event_limit, is_variant};
 
 use crate::conclusion::UndecidedReason;
 use crate::execution::{
     BuildRole, Comparison, GateError, PlanExecutor, compare_result, find_harness_error,
     find_violation,
 };
+use crate::translation::{Timeline, TracedPlan, refine_translation};
 use crate::trigger::shorten_gaps;
 use crate::variants::VariantSearch;
 
@@ -35,6 +37,10 @@ const MAX_SHARED_FAILURE_COUNT: u32 = 10;
 const TIMING_COUNT: usize = 48;
 /// If both builds fail equally often, so many timings fail only on the current build with a probability of 2 to the -16.
 const CONCLUSIVE_TIMING_COUNT: u32 = 16;
+/// Each correction of a translation restores the position of one timer.
+const MAX_CORRECTION_COUNT: usize = 32;
+/// A translation restores no effect count and no order among timers, so this many of its variants follow it.
+const TRANSLATION_VARIANT_COUNT: usize = 128;
 /// An `event_limit` ends an execution only between two inputs, and an input such as an edit has several events.
 const MAX_INPUT_EVENT_COUNT: usize = 8;
 
@@ -158,8 +164,9 @@ pub(crate) fn search_baseline(
     Ok(BaselineEvidence::Undecided(UndecidedReason::ExactTiming))
 }
 
-/// Withdraws `Absent` if `plan` with scaled times fails with `violation` only on the baseline, or often on both builds. A longer
-/// timer gives a known bug a new range of durations, in which all close variants fail only on the current build.
+/// Withdraws `Absent` if the translation of `plan` fails with `violation` on the baseline. It does so too if a variant of
+/// the translation, or `plan` with scaled times, fails only on the baseline, or if many of them fail on both builds. A
+/// longer timer gives a known bug a new range of durations, in which all close variants fail only on the current build.
 pub(crate) fn confirm_absence(
     executor: &mut dyn PlanExecutor,
     plan: &Plan,
@@ -169,26 +176,82 @@ pub(crate) fn confirm_absence(
     if evidence != BaselineEvidence::Absent || has_same_history(executor, plan)? {
         return Ok(evidence);
     }
-    let mut counts = VariantCounts::default();
-    let fails_only_on_baseline =
-        |executor: &mut dyn PlanExecutor, variant: &Plan, result: &ExecutionResult| {
-            counts.add_variant(executor, variant, (BuildRole::Baseline, result), violation)?;
-            Ok(counts.baseline_count > 0)
-        };
-    let mut search = VariantSearch::with_scaled_times(plan);
-    let variant = search.find_variant(
-        executor,
-        BuildRole::Baseline,
-        violation,
-        fails_only_on_baseline,
-    )?;
-    Ok(match variant {
-        Some(_) => MOVED_TRIGGER,
-        None if counts.shared_count > MAX_SHARED_FAILURE_COUNT => {
-            BaselineEvidence::Undecided(UndecidedReason::ExactTiming)
+    let translation = translate_plan(executor, plan, violation)?;
+    let mut searches = vec![VariantSearch::with_scaled_times(plan)];
+    match &translation {
+        Translation::Failing => return Ok(MOVED_TRIGGER),
+        Translation::Passing(translated_plan) if **translated_plan != *plan => searches.push(
+            VariantSearch::with_closest_variants(translated_plan, TRANSLATION_VARIANT_COUNT),
+        ),
+        Translation::Passing(_) => {}
+    }
+    for mut search in searches {
+        let mut counts = VariantCounts::default();
+        let fails_only_on_baseline =
+            |executor: &mut dyn PlanExecutor, variant: &Plan, result: &ExecutionResult| {
+                counts.add_variant(executor, variant, (BuildRole::Baseline, result), violation)?;
+                Ok(counts.baseline_count > 0)
+            };
+        let variant = search.find_variant(
+            executor,
+            BuildRole::Baseline,
+            violation,
+            fails_only_on_baseline,
+        )?;
+        if variant.is_some() {
+            return Ok(MOVED_TRIGGER);
         }
-        None => evidence,
-    })
+        if counts.shared_count > MAX_SHARED_FAILURE_COUNT {
+            return Ok(BaselineEvidence::Undecided(UndecidedReason::ExactTiming));
+        }
+    }
+    Ok(evidence)
+}
+
+/// The result of a plan's translation on the baseline.
+enum Translation {
+    /// It fails as the plan does on the current build.
+    Failing,
+    /// The plan after the last correction, which does not.
+    Passing(Box<Plan>),
+}
+
+/// Aims the steps of `plan`, which fails with `violation` only on the current build, at the baseline's corresponding events.
+fn translate_plan(
+    executor: &mut dyn PlanExecutor,
+    plan: &Plan,
+    violation: &Violation,
+) -> Result<Translation, GateError> {
+    let result = executor.execute_plan(BuildRole::Current, plan, None)?;
+    let event_count = result.map_or(0, |result| result.event_count);
+    let source = TracedPlan {
+        plan,
+        timeline: &Timeline::record(executor, BuildRole::Current, plan)?,
+    };
+    let mut translated_plan = Plan {
+        event_limit: compute_variant_event_limit(plan, violation, event_count),
+        ..plan.clone()
+    };
+    for _ in 0..MAX_CORRECTION_COUNT {
+        let result = executor.execute_plan(BuildRole::Baseline, &translated_plan, None)?;
+        match compare_result(result.as_ref(), violation) {
+            Comparison::SameFailure => return Ok(Translation::Failing),
+            // A plan that hangs has no trace.
+            Comparison::NoResult => break,
+            Comparison::OtherFailure | Comparison::NoFailure => {}
+        }
+        let target = TracedPlan {
+            plan: &translated_plan,
+            timeline: &Timeline::record(executor, BuildRole::Baseline, &translated_plan)?,
+        };
+        let corrected_plan = refine_translation(source, target);
+        if !is_variant(&corrected_plan, &translated_plan) {
+            break;
+        }
+        translated_plan = corrected_plan;
+    }
+    translated_plan.event_limit = plan.event_limit;
+    Ok(Translation::Passing(Box::new(translated_plan)))
 }
 
 /// Returns true if the protocol is unchanged, and other timings of `plan` fail only on the current build too.

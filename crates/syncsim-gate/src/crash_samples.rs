@@ -6,18 +6,17 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use syncsim_core::contract::Contract;
-use syncsim_core::id::{NodeId, Seed};
+use syncsim_core::id::Seed;
 use syncsim_core::plan::Plan;
 use syncsim_core::result::{ExecutionResult, Outcome, Violation};
 use syncsim_core::stage::Stage;
-use syncsim_core::time::VirtualTime;
 use syncsim_runner::failure::{CallSite, CrashMessage, Symptom};
 use syncsim_shrink::{
     EngineHost, Recording, Subsearch, SubsearchResult, SubsearchSeries, hash_plan,
 };
 
 use crate::conclusion::CheckedEdits;
-use crate::execution::{BuildRole, GateError, PlanExecutor};
+use crate::execution::{BuildRole, GateError, PlanExecutor, RecordVisitor};
 use crate::variants::VariantSearch;
 
 /// How many variants of one plan are executed for their messages in each round. Most values vary in the first.
@@ -266,8 +265,13 @@ impl PlanExecutor for CrashRecorder<'_> {
         self.executor.set_last_stage(stage);
     }
 
-    fn list_crashes(&mut self, plan: &Plan) -> Result<Vec<(NodeId, VirtualTime)>, GateError> {
-        self.executor.list_crashes(plan)
+    fn trace_plan(
+        &mut self,
+        build: BuildRole,
+        plan: &Plan,
+        visit_record: RecordVisitor<'_>,
+    ) -> Result<(), GateError> {
+        self.executor.trace_plan(build, plan, visit_record)
     }
 
     fn count_idle_jobs(&self) -> usize {

@@ -1,11 +1,12 @@
 //! What the gate needs from a machine or a farm: results of plans on up to three builds.
 
+use std::ops::ControlFlow;
+
 use syncsim_core::contract::Contract;
-use syncsim_core::id::NodeId;
 use syncsim_core::plan::Plan;
 use syncsim_core::result::{ExecutionResult, HarnessError, HarnessErrorReason, Outcome, Violation};
 use syncsim_core::stage::Stage;
-use syncsim_core::time::VirtualTime;
+use syncsim_core::trace::TraceRecord;
 use syncsim_runner::AttemptFailureCause;
 use syncsim_runner::failure::{Symptom, TRUNCATION_MARKER};
 use syncsim_runner::protocol::RunnerError;
@@ -47,6 +48,8 @@ impl GateError {
         )
     }
 }
+
+pub type RecordVisitor<'a> = &'a mut dyn FnMut(TraceRecord<'_>) -> ControlFlow<()>;
 
 /// Executes plans. A result is `None` only if the build's contract or release excludes the plan. A failed attempt
 /// must be retried or become an error. The result of a plan that hangs or exceeds its memory limit
@@ -96,8 +99,13 @@ pub trait PlanExecutor {
         recording: Option<&mut Recording>,
     ) -> Result<Option<ExecutionResult>, GateError>;
 
-    /// Returns the crashes of `plan` on the current build, up to its barrier.
-    fn list_crashes(&mut self, plan: &Plan) -> Result<Vec<(NodeId, VirtualTime)>, GateError>;
+    /// Passes the records of `plan` to `visit_record` until it breaks. `plan` must have a result with events on `build`.
+    fn trace_plan(
+        &mut self,
+        build: BuildRole,
+        plan: &Plan,
+        visit_record: RecordVisitor<'_>,
+    ) -> Result<(), GateError>;
 
     /// Returns how many more plans could run now without delaying other work.
     fn count_idle_jobs(&self) -> usize {

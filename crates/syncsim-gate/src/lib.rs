@@ -18,6 +18,7 @@ mod restoration;
 mod samples;
 mod shrinking;
 mod tally;
+mod translation;
 mod trigger;
 mod variants;
 
@@ -26,7 +27,7 @@ pub use self::conclusion::{
     CheckedEdits, Conclusion, ConclusionClass, FailureStatus, Finding, MaskedFailure, SampleKey,
     UndecidedReason,
 };
-pub use self::execution::{BuildRole, GateError, PlanExecutor};
+pub use self::execution::{BuildRole, GateError, PlanExecutor, RecordVisitor};
 pub use self::inputs::{FileChecks, GateBuild, GateInputs, GateInputsError, MAX_GATE_INPUTS_BYTES};
 pub use self::judgement::{FailingSeed, Judgement, judge_seed};
 pub use self::known::{
@@ -37,4 +38,4 @@ pub use self::shrinking::is_shrunk_against_baseline;
 pub use self::tally::{GateOutcome, GateTally};
 
 /// Rises whenever equal inputs can have another conclusion than before, which invalidates saved conclusions.
-pub const GATE_VERSION: u32 = 13;
+pub const GATE_VERSION: u32 = 14;

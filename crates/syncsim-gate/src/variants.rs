@@ -1,12 +1,14 @@
 //! Searches for a variant of a shrunk plan that fails on another build.
 
 use std::cell::RefCell;
+use std::ops::ControlFlow;
 
 use syncsim_core::id::{NodeId, Seed};
 use syncsim_core::plan::{Action, Plan};
 use syncsim_core::random::RandomKey;
 use syncsim_core::result::{ExecutionResult, Outcome, Violation};
 use syncsim_core::time::VirtualTime;
+use syncsim_core::trace::TraceEvent;
 use syncsim_runner::failure::variants::{
     MAX_VARIED_STEP_COUNT, RANDOM_VARIANT_COUNT, compute_variant_event_limit,
     create_random_variant, depends_on_event_limit, is_variant, list_random_variants, list_variants,
@@ -65,6 +67,11 @@ impl<'a> VariantSearch<'a> {
         Self::from_variants(plan, variants.take(count))
     }
 
+    /// Has only the `count` closest variants.
+    pub fn with_closest_variants(plan: &'a Plan, count: usize) -> Self {
+        Self::from_variants(plan, list_variants(plan).take(count))
+    }
+
     /// Has variants whose durations change too. A bug that needs a fault to outlast a timer moves with the timer's period.
     pub fn with_scaled_times(plan: &'a Plan) -> Self {
         let key = RandomKey::from_seed(plan.seed).derive_named("scaled variants");
@@ -100,7 +107,7 @@ impl<'a> VariantSearch<'a> {
         }));
         let crashes = match indexes.is_empty() {
             true => Vec::new(),
-            false => executor.list_crashes(plan)?,
+            false => list_crashes(executor, plan)?,
         };
         let mut variants = Vec::new();
         for crash_times in list_crash_assignments(plan, &indexes, &crashes) {
@@ -171,6 +178,24 @@ impl<'a> VariantSearch<'a> {
         }
         Ok(None)
     }
+}
+
+/// Returns the crashes of `plan` on the current build, up to its barrier.
+fn list_crashes(
+    executor: &mut dyn PlanExecutor,
+    plan: &Plan,
+) -> Result<Vec<(NodeId, VirtualTime)>, GateError> {
+    let mut crashes = Vec::new();
+    executor.trace_plan(BuildRole::Current, plan, &mut |record| {
+        if record.time > plan.barrier {
+            return ControlFlow::Break(());
+        }
+        if let (Some(node), TraceEvent::Crashed) = (record.node, &record.event) {
+            crashes.push((node, record.time));
+        }
+        ControlFlow::Continue(())
+    })?;
+    Ok(crashes)
 }
 
 /// Scales the gaps and durations of `plan`, all alike or each by itself. Half of the variants have other latencies too.
@@ -281,9 +306,11 @@ mod tests {
     use syncsim_core::result::{Coverage, Oracle};
     use syncsim_core::stage::Stage;
     use syncsim_core::time::VirtualDuration;
+    use syncsim_core::trace::TraceRecord;
     use syncsim_shrink::Recording;
 
     use super::*;
+    use crate::execution::RecordVisitor;
 
     /// Returns a plan in which the backend crashes after its next effect from each of `step_times` on.
     fn create_crash_plan(step_times: &[u64]) -> Plan {
@@ -353,8 +380,20 @@ mod tests {
             }))
         }
 
-        fn list_crashes(&mut self, _: &Plan) -> Result<Vec<(NodeId, VirtualTime)>, GateError> {
-            Ok(vec![(NodeId::Backend, VirtualTime(30))])
+        fn trace_plan(
+            &mut self,
+            _: BuildRole,
+            _: &Plan,
+            visit_record: RecordVisitor<'_>,
+        ) -> Result<(), GateError> {
+            let _ = visit_record(TraceRecord {
+                event_index: 0,
+                time: VirtualTime(30),
+                node: Some(NodeId::Backend),
+                event: TraceEvent::Crashed,
+                process: None,
+            });
+            Ok(())
         }
     }
 

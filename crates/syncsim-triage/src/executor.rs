@@ -1,16 +1,13 @@
 //! Executes the gate's plans as tasks of one queue for each build.
 
-use std::ops::ControlFlow;
-
 use syncsim_core::contract::Contract;
-use syncsim_core::id::NodeId;
 use syncsim_core::plan::Plan;
 use syncsim_core::result::{ExecutionResult, Oracle};
 use syncsim_core::stage::Stage;
-use syncsim_core::time::VirtualTime;
-use syncsim_core::trace::{TraceEvent, TraceRecord};
 use syncsim_executor::{ExecutorError, PlanSource};
-use syncsim_gate::{BuildRole, CheckedEdits, GateBuild, GateError, GateInputs, PlanExecutor};
+use syncsim_gate::{
+    BuildRole, CheckedEdits, GateBuild, GateError, GateInputs, PlanExecutor, RecordVisitor,
+};
 use syncsim_runner::checkout_paths::CheckoutPaths;
 use syncsim_runner::plan_contract::check_plan_contract;
 use syncsim_runner::{Attempt, EngineDescription, ExecutionLimits, create_error_result};
@@ -187,21 +184,16 @@ impl PlanExecutor for QueueExecutor {
         Ok(Some(result))
     }
 
-    fn list_crashes(&mut self, plan: &Plan) -> Result<Vec<(NodeId, VirtualTime)>, GateError> {
-        let CandidateRunner { queue, limits, .. } = &self.current.runner;
-        let mut crashes = Vec::new();
-        let mut add_record = |record: TraceRecord<'_>| {
-            if record.time > plan.barrier {
-                return ControlFlow::Break(());
-            }
-            if let (Some(node), TraceEvent::Crashed) = (record.node, &record.event) {
-                crashes.push((node, record.time));
-            }
-            ControlFlow::Continue(())
-        };
-        match queue.trace_plan(PlanSource::Plan(plan), *limits, &mut add_record)? {
+    fn trace_plan(
+        &mut self,
+        build: BuildRole,
+        plan: &Plan,
+        visit_record: RecordVisitor<'_>,
+    ) -> Result<(), GateError> {
+        let CandidateRunner { queue, limits, .. } = self.get_runner(build).0;
+        match queue.trace_plan(PlanSource::Plan(plan), *limits, visit_record)? {
             Some(Attempt::Failed(attempt)) => Err(ExecutorError::Host(attempt.message).into()),
-            _ => Ok(crashes),
+            _ => Ok(()),
         }
     }
 

@@ -20,7 +20,7 @@ use syncsim_core::stage::Stage;
 use syncsim_core::time::{ClockOffset, VirtualDuration, VirtualTime};
 use syncsim_gate::{
     BuildRole, Conclusion, FailingSeed, FailureStatus, Finding, GateError, Judgement, KnownFailure,
-    PlanExecutor, SeedKey, UndecidedReason, is_shrunk_against_baseline, judge_seed,
+    PlanExecutor, RecordVisitor, SeedKey, UndecidedReason, is_shrunk_against_baseline, judge_seed,
 };
 use syncsim_runner::failure::{ShrinkStatus, ShrunkFailure};
 use syncsim_shrink::Recording;
@@ -140,8 +140,13 @@ impl PlanExecutor for ScriptedExecutor {
         }))
     }
 
-    fn list_crashes(&mut self, _: &Plan) -> Result<Vec<(NodeId, VirtualTime)>, GateError> {
-        Ok(Vec::new())
+    fn trace_plan(
+        &mut self,
+        _: BuildRole,
+        _: &Plan,
+        _: RecordVisitor<'_>,
+    ) -> Result<(), GateError> {
+        Ok(())
     }
 }
 
