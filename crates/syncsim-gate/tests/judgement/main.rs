@@ -17,7 +17,7 @@ use syncsim_core::result::{
     Coverage, ExecutionResult, HarnessError, HarnessErrorReason, Oracle, Outcome, Violation,
 };
 use syncsim_core::stage::Stage;
-use syncsim_core::time::{ClockOffset, VirtualDuration, VirtualTime};
+use syncsim_core::time::{ClockOffset, VirtualDuration};
 use syncsim_gate::{
     BuildRole, Conclusion, FailingSeed, FailureStatus, Finding, GateError, Judgement, KnownFailure,
     PlanExecutor, RecordVisitor, SeedKey, UndecidedReason, is_shrunk_against_baseline, judge_seed,
