@@ -34,7 +34,8 @@ It does not restore effect counts of crashes or the order among timers; 128 clos
 | A harmless change: exit status 1 | 1 of 31 | 0 of 32 |
 | An added bug: exit status 1 | 12 of 12 | 11 of 11 |
 
-The campaign with the false regression also had it with the later shrinker and without translations.
+The campaign with the false regression also had it with the later shrinker and without translations. Both plans of the first table now need review.
+With `pairs --seed 4303 --known-seed-count 60`, 23 of the 24 campaigns that ended before a timeout exited with 1. The other one exits with 5, also without translations.
 
 `scripts/benchmark-problems --seed 4301 --seed-count 300` gave 23 problems for 16 single bugs on 6c178437, and 25 with [subsearches](subsearches.md). The two further ones have 1 and 2 seeds.
 The only mixture that both runs completed had 9 and 8 problems, and the same hidden bug.
