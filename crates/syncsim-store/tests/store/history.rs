@@ -149,6 +149,25 @@ async fn problem_keeps_its_id_when_its_failures_and_the_leader_change() {
 }
 
 #[tokio::test]
+async fn engine_error_keeps_its_symptom_digest_when_its_function_is_renamed() {
+    let farm = TestFarm::start(1);
+    let mut symptoms = Vec::new();
+    for (night, oracle, kind) in [
+        (1, "engine_error", "exception in checkEdit"),
+        (2, "engine_error", "exception in validateEdit"),
+        (3, "model", "missing_edit"),
+        (4, "model", "duplicated_value"),
+    ] {
+        let failure = create_shrunk_failure(oracle, kind, &[create_crash()]);
+        let campaign = run_night(&farm, night, &[failure]).await;
+        let mut summary = wait_for_summary(&farm.client, campaign).await;
+        symptoms.push(summary.problems.remove(0).symptoms);
+    }
+    assert_eq!(symptoms[0], symptoms[1]);
+    assert_ne!(symptoms[2], symptoms[3]);
+}
+
+#[tokio::test]
 async fn discard_replaces_the_summary_and_its_examples() {
     let farm = TestFarm::start(1);
     let campaign = farm.submit_campaign("key", 0, 1).await;
