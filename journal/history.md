@@ -66,6 +66,9 @@ a file covers symptoms, each seed still needs the baseline's evidence, and a fil
 The files are written before the baseline changes. After the other order, an interruption would leave a baseline with a bug that no file covers.
 The accepted campaign cannot be deleted, so the baseline needs no reference of its own to the build.
 
+The last complete gate alone let a regression through: an export that repeats an earlier gate, or that judges on the client, leaves no result on the farm. Any gate with a regression
+or without a result now requires `--force`.
+
 `--baseline @accepted` without an acceptance is an error. Running without a baseline would be safe, but would hide a wrong team in the client's configuration.
 
 ## Bisection

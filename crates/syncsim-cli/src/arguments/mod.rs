@@ -21,12 +21,13 @@ Examples:
   syncsim replay syncsim-output/latest                               Replay its failures
   syncsim init my-engine                                             Start testing your own engine
 
-Exit status (the highest that applies):
+Exit status (the first of 4, 3, 2, 1, 5 and 0 that applies):
   0  Complete, and every seed passed
   1  A failure
   2  Invalid arguments or input
   3  A harness error, including nondeterminism
-  4  Incomplete: refused, canceled, interrupted, timed out or farm unreachable";
+  4  Incomplete: refused, canceled, interrupted, timed out or farm unreachable
+  5  A failure needs review, and none is a regression";
 
 /// Tests offline-first sync engines by deterministic simulation.
 #[derive(Parser)]

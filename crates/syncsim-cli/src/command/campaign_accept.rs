@@ -11,7 +11,9 @@ use serde::Serialize;
 use syncsim_core::id::Seed;
 use syncsim_farm::client::{ClientError, FarmClient};
 use syncsim_farm::id::CampaignId;
-use syncsim_farm::message::{CampaignSummary, ProblemId, ProblemStatus, ProblemSummary};
+use syncsim_farm::message::{
+    CampaignSummary, GateState, GateStatus, ProblemId, ProblemStatus, ProblemSummary,
+};
 use syncsim_report::text::{escape_control_characters, format_quantity};
 use syncsim_runner::failure::Failure;
 
@@ -51,6 +53,9 @@ pub async fn accept_campaign(arguments: &AcceptArguments) -> CliResult<ExitStatu
     summary
         .check_acceptance(campaign, arguments.force)
         .map_err(ClientError::from)?;
+    if !arguments.force {
+        check_gates(campaign, &client.get_campaign(campaign).await?.gates)?;
+    }
     let files = write_known_failures(&client, arguments, &summary).await?;
     client
         .accept_campaign(campaign, summary.source, arguments.force)
@@ -94,6 +99,26 @@ async fn load_current_summary(
     entry.summary.filter(|_| entry.is_current).ok_or_else(|| {
         CliError::InvalidInput(format!("campaign {campaign} cannot be accepted: {reason}"))
     })
+}
+
+/// The summary reports one gate, but the user may have reviewed another: an export that repeats an earlier gate
+/// changes nothing on the farm, and a client that takes a gate over cancels it there.
+fn check_gates(campaign: CampaignId, gates: &[GateStatus]) -> CliResult<()> {
+    for gate in gates {
+        let counts = gate.counts;
+        let reason = if gate.state == GateState::Canceled {
+            "was canceled or ended on a client, so the farm lacks its result"
+        } else if gates.len() > 1 && counts.regression_count + counts.new_count > 0 {
+            "has a regression or a new failure"
+        } else {
+            continue;
+        };
+        return Err(CliError::InvalidInput(format!(
+            "campaign {campaign} cannot be accepted: one of its gates {reason}; pass --force to accept it with \
+             the result of its last complete gate"
+        )));
+    }
+    Ok(())
 }
 
 /// Writes the example of each problem that is neither known nor explained.

@@ -153,6 +153,13 @@ fn problem_is_followed_from_its_regression_through_its_acceptance_to_its_fix() {
         status
     );
 
+    // Its first gate still has the regression, and may be the one that was reviewed.
+    let accept = format!("campaign accept {red} {FARM} --known-failures known");
+    assert_contains(
+        &workspace.run_command(&accept, 2).stderr,
+        "one of its gates has a regression",
+    );
+
     let other_team = "--farm farm/clients/calendar";
     let history =
         workspace.run_json_command(&format!("history {other_team} --label job=nightly"), 0);

@@ -152,8 +152,9 @@ fn find_policy_conflict(field: &Field, collection: &Collection) -> Option<&'stat
     let is_write_order = matches!(field.policy?, FieldPolicy::Causal | FieldPolicy::WallClock);
     let is_mark_policy = field.policy == Some(FieldPolicy::MarksMaySpread);
     match field.field_type {
-        FieldType::Counter | FieldType::Text if !is_mark_policy => {
-            Some("a counter or a text keeps all concurrent edits, so it takes no such policy")
+        FieldType::Counter => Some("a counter keeps all concurrent edits, so it takes no policy"),
+        FieldType::Text if !is_mark_policy => {
+            Some("a text keeps all concurrent edits, so it takes no policy but `marks_may_spread`")
         }
         _ if is_mark_policy && field.field_type != FieldType::Text => {
             Some("only a text takes `marks_may_spread`")
