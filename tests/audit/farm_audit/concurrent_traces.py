@@ -3,6 +3,7 @@
 import json
 from collections import Counter, defaultdict
 from collections.abc import Iterable
+from itertools import takewhile
 
 from .concurrent_model import Edit, count_concurrent_pairs, list_violations
 from .engine.notebook import Notebook
@@ -14,7 +15,7 @@ EXCUSING_EVENTS = {"crashed": {"local", "backend"}, "wiped": {"backend"}, "resto
 
 
 class _Execution:
-    """The edits and the final reads of each notebook, until the recovery stage."""
+    """The edits and the final reads of each notebook."""
 
     def __init__(self, events: Iterable[Json]) -> None:
         self.edits: dict[int, list[Edit]] = defaultdict(list)
@@ -24,8 +25,6 @@ class _Execution:
         self._levels: dict[int, set[str]] = defaultdict(set)
         self._later_faults: dict[int, set[str]] = defaultdict(set)
         for event in events:
-            if event["event"] == "phase" and event["name"] == "recovery":
-                break
             if isinstance(event.get("node"), dict):
                 self._add_event(event, event["node"]["client"])
         for edit_id, faults in self._later_faults.items():
@@ -56,26 +55,36 @@ class _Execution:
                     edit.note, edit.known_ids = record["note"], record["known_ids"]
 
 
+def _collect_violations(execution: _Execution, is_strict: bool) -> list[str]:
+    violations = []
+    for notebook, edits in execution.edits.items():
+        states = list(execution.states[notebook].values())
+        if not states or states.count(states[0]) != len(states):
+            violations.append(f"the clients of notebook {notebook} show no common state")
+        else:
+            violations += list_violations(edits, states[0], is_strict)
+    return violations
+
+
+def _precedes_recovery(event: Json) -> bool:
+    return not (event["event"] == "phase" and event["name"] == "recovery")
+
+
 def judge_trace(workload: str, seed: int, events: list[Json]) -> Judgment:
-    execution = _Execution(events)
-
-    def collect_violations(is_strict: bool) -> list[str]:
-        violations = []
-        for notebook, edits in execution.edits.items():
-            states = list(execution.states[notebook].values())
-            if not states or states.count(states[0]) != len(states):
-                violations.append(f"the clients of notebook {notebook} show no common state")
-            else:
-                violations += list_violations(edits, states[0], is_strict)
-        return violations
-
+    settled_events = list(takewhile(_precedes_recovery, events))
+    execution = _Execution(settled_events)
+    possible_violations = _collect_violations(execution, is_strict=True)
+    # A probe adds edits, after which `altered_log` alters another edit than in the settled state.
+    has_probe_edit = any(event["event"] == "edit" for event in events[len(settled_events) :])
+    if has_probe_edit and events[-1]["outcome"] == "fail":
+        possible_violations += _collect_violations(_Execution(events), is_strict=True)
     notebooks = execution.edits.values()
     return Judgment(
         workload=workload,
         seed=seed,
         verdict=format_verdict(events[-1]["outcome"], events[-1]),
-        certain_violations=collect_violations(is_strict=False),
-        possible_violations=collect_violations(is_strict=True),
+        certain_violations=_collect_violations(execution, is_strict=False),
+        possible_violations=possible_violations,
         concurrent_pair_count=sum(map(count_concurrent_pairs, notebooks)),
         optional_edit_count=sum(not edit.is_required for edits in notebooks for edit in edits),
     )

@@ -71,6 +71,15 @@ class ConcurrencyTest(CheckTestCase):
         events = TITLE + create_edit(3, 2, "delete_note", {}, [1])
         self.assert_states(events, [None], [{"title": "b"}])
 
+    def test_failure_after_the_edits_of_a_probe_needs_a_forbidden_state(self) -> None:
+        settled = [*CREATION, create_read(0, {}), create_read(1, {})]
+        probe = [{"event": "phase", "name": "recovery"}, *TITLE]
+        for fields, is_accepted in (({}, True), ({"title": "b"}, False)):
+            reads = [create_read(0, fields), create_read(1, fields)]
+            trace = [*settled, *probe, *reads, {"event": "result", "outcome": "fail"}]
+            judgment = judge_trace("process_altered_log", 9, trace)
+            self.assertEqual(bool(judgment.possible_violations), is_accepted, fields)
+
     def test_tags(self) -> None:
         self.assert_states(TAG, [{"tags": ["x"]}], [{}, {"tags": ["x", "x"]}, {"tags": ["x", "y"]}])
         removal = create_edit(3, 2, "remove_tag", {"tags": ["x"]}, [1, 2], tag="x")
