@@ -76,7 +76,7 @@ def judge_trace(workload: str, seed: int, events: list[Json]) -> Judgment:
     possible_violations = _collect_violations(execution, is_strict=True)
     # A probe adds edits, after which `altered_log` alters another edit than in the settled state.
     has_probe_edit = any(event["event"] == "edit" for event in events[len(settled_events) :])
-    if has_probe_edit and events[-1]["outcome"] == "fail":
+    if workload.endswith("altered_log") and has_probe_edit and events[-1]["outcome"] == "fail":
         possible_violations += _collect_violations(_Execution(events), is_strict=True)
     notebooks = execution.edits.values()
     return Judgment(
