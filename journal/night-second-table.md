@@ -78,3 +78,27 @@ Two of them had started in the first 5 s, so an earlier start would not help. Th
 The analysis then adds 5 to 9 s, during which the fleet is idle. Most of it could run during the tail.
 
 Among 50 teams the tail is 12 s, and the rest is work: the campaign's triage and analysis used 1.3 times the CPU time of its verdicts, because samples weigh more in a small campaign.
+
+## Third measurement, at 8742fc0b
+
+Idle workers now [derive the samples of a shrink](subsearches.md), and the analysis starts during the tail. The method is the same, with seeds from 9400000 and 9500000.
+
+| | With the gate | Without it |
+| --- | --- | --- |
+| Failures | 16,536 | 16,519 |
+| **Wall time**; with the export and the analysis | **129 s**; 136 s. Without one seed, 51 s. | **26 s**; 30 s |
+| Limit | 12.7 s | 12.1 s |
+| Target | 45 s, **missed** | 38 s, met |
+| Last execution: half, 90%, last core | 20, 20, 76 s | 17, 17, 19 s |
+| Last shrink | 21, 22, 76 s | 17, 18, 26 s |
+| Last judgement | 30, 31, 129 s | |
+| Up to the 90%: computing, sending, on disk | 79%, 1%, 0% | 87%, 1%, 0% |
+| Waiting | 6% for a processor, 5% for a build, 4% for a task, 4% for the store | 5%, 0%, 3%, 4% |
+| CPU time for each failure: shrink, judgement | 1.6, 4.2 W | 1.6 W |
+| The leader's mean and highest second | 34 MB/s; 379 MB/s while it sent the builds, and 62 later | 36 and 77 MB/s |
+| The client | 20 CPU s, 810 MiB | 15 CPU s, 604 MiB |
+| Plans above 36 steps | 3 | 2 |
+| Regressions; seeds to review | **3**; 3,018 | |
+
+**Why the last ones were last.** Seed 9430587 is a livelock of 30 million events, whose execution takes 59 s, or 460 W. Its verdict came at 76 s, and its run on the baseline took 53 s more. That is the same chain as in [the night of Yjs](night-yjs.md).
+The three shrinks that found no small plan ended at 43 to 47 s, and the other judgements by 51 s. The three false regressions led to [the translation of plans](gate-translation.md), which makes the one that we examined a review.
