@@ -36,7 +36,7 @@ pub fn run_seeds(arguments: &Arguments, scenario: &Scenario, bugs: &[Bug]) -> Ve
     let first_seed = u64::from(arguments.first_seed);
     let seed_count = u64::from(arguments.seed_count);
     let mut samples = Vec::<Sample>::new();
-    let runners = rayon::broadcast(|_| Mutex::new(Runner::start(bugs)));
+    let runners = rayon::broadcast(|_| Mutex::new(Runner::start(bugs, &arguments.enabled_options)));
     loop {
         let mut failure_indexes = (0..samples.len()).filter(|&index| samples[index].is_failure());
         if let Some(index) = failure_indexes.nth(arguments.failure_count.max(1) - 1) {

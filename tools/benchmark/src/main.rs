@@ -24,6 +24,9 @@ struct Arguments {
     /// The bugs to measure. The default is all.
     #[arg(long, value_delimiter = ',')]
     bugs: Vec<Bug>,
+    /// Engine options to set to `true`, such as `subscriptions,clones,bandwidth`.
+    #[arg(long, value_delimiter = ',')]
+    enabled_options: Vec<String>,
     #[arg(long, default_value_t = 0)]
     first_seed: u32,
     /// The most seeds to run for each bug and variant.

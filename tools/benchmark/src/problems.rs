@@ -64,6 +64,7 @@ pub fn print_fitted_weights(arguments: &Arguments, scenario: &Scenario) -> bool 
         let run = |(index, bugs): (usize, &Vec<Bug>)| {
             let first_seed = u64::from(arguments.first_seed) << 32 | (index as u64) << 20;
             run_campaign(
+                arguments,
                 bugs,
                 scenario,
                 first_seed..first_seed + u64::from(arguments.seed_count),
@@ -92,9 +93,18 @@ pub fn print_fitted_weights(arguments: &Arguments, scenario: &Scenario) -> bool 
     true
 }
 
-fn run_campaign(bugs: &[Bug], scenario: &Scenario, seeds: std::ops::Range<u64>) -> LabeledCampaign {
-    let mut runner = Runner::start(bugs);
-    let mut single_runners = Vec::from_iter(bugs.iter().map(|&bug| (bug, Runner::start(&[bug]))));
+fn run_campaign(
+    arguments: &Arguments,
+    bugs: &[Bug],
+    scenario: &Scenario,
+    seeds: std::ops::Range<u64>,
+) -> LabeledCampaign {
+    let options = &arguments.enabled_options;
+    let mut runner = Runner::start(bugs, options);
+    let mut single_runners = Vec::from_iter(
+        bugs.iter()
+            .map(|&bug| (bug, Runner::start(&[bug], options))),
+    );
     let mut failures = FailureSet::default();
     let mut labels = BTreeMap::new();
     let mut failure_count = 0;
@@ -117,7 +127,7 @@ fn run_campaign(bugs: &[Bug], scenario: &Scenario, seeds: std::ops::Range<u64>) 
             labels.insert(Origin::Seed(seed), bug.to_string());
         }
     }
-    let build = create_build(bugs);
+    let build = create_build(bugs, options);
     // A process keeps the line tables of one build, so concurrent campaigns would reload them for each task.
     static EVIDENCE_LOCK: Mutex<()> = Mutex::new(());
     let _guard = EVIDENCE_LOCK.lock().expect("no holder panicked");

@@ -25,10 +25,14 @@ fn exit_on_error<T>(result: Result<T, ExecutorError>) -> T {
     })
 }
 
-pub fn create_build(bugs: &[Bug]) -> Build {
+/// `enabled_options` are the engine options that get the value `true`.
+pub fn create_build(bugs: &[Bug], enabled_options: &[String]) -> Build {
     let names: Vec<_> = bugs.iter().map(Bug::to_string).collect();
-    let options = (!bugs.is_empty()).then(|| ("bug".to_owned(), names.join(",")));
-    exit_on_error(REFERENCE_BUILD.replace_options(&options.into_iter().collect()))
+    let bug_option = (!bugs.is_empty()).then(|| ("bug".to_owned(), names.join(",")));
+    let options = enabled_options
+        .iter()
+        .map(|name| (name.clone(), "true".to_owned()));
+    exit_on_error(REFERENCE_BUILD.replace_options(&options.chain(bug_option).collect()))
 }
 
 impl Runner {
@@ -45,8 +49,9 @@ impl Runner {
         Self(exit_on_error(Executor::start(&build, None)).into())
     }
 
-    pub fn start(bugs: &[Bug]) -> Self {
-        Self(exit_on_error(Executor::start(&create_build(bugs), None)).into())
+    pub fn start(bugs: &[Bug], enabled_options: &[String]) -> Self {
+        let build = create_build(bugs, enabled_options);
+        Self(exit_on_error(Executor::start(&build, None)).into())
     }
 
     /// Returns the outcome and the CPU seconds that it took.

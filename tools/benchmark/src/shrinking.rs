@@ -23,8 +23,13 @@ struct Measurement {
     is_verified: bool,
 }
 
-fn measure_shrinking(scenario: &Scenario, bug: Bug, sample: &Sample) -> Measurement {
-    let mut runner = Runner::start(&[bug]);
+fn measure_shrinking(
+    arguments: &Arguments,
+    scenario: &Scenario,
+    bug: Bug,
+    sample: &Sample,
+) -> Measurement {
+    let mut runner = Runner::start(&[bug], &arguments.enabled_options);
     let (outcome, cpu_seconds) = runner.shrink_seed(scenario, sample.seed);
     let is_repeated = runner.shrink_seed(scenario, sample.seed).0 == outcome;
     let shrunk = match outcome {
@@ -118,7 +123,7 @@ pub fn print_shrinking_table(arguments: &Arguments, scenario: &Scenario) -> bool
         let measurements: Vec<_> = samples
             .par_iter()
             .with_max_len(1)
-            .map(|sample| measure_shrinking(scenario, bug, sample))
+            .map(|sample| measure_shrinking(arguments, scenario, bug, sample))
             .collect();
         for measurement in measurements
             .iter()
