@@ -205,7 +205,7 @@ and 12% and 13% more wall time.
 ### Runs
 
 No run had a violation: 10 minutes on commit fcb74147 (seed 710901, 905 campaigns), 6 minutes with 5 nodes on cf2b0688 (seed 710904, 400 campaigns),
-and those of docs/guarantees.md on f54e5a99.
+and those of docs/farm/guarantees.md on f54e5a99.
 
 ## Runs of earlier versions
 

@@ -1,4 +1,4 @@
-# The workflows of docs/ci.md uploaded private keys
+# The workflows of docs/guides/ci.md uploaded private keys
 
 Found by a review of the documented promises. A local campaign that ends with `--timeout` keeps its farm, with the private keys of its
 authority, in `OUT/farm/`. The commit workflow uploaded the whole output directory with `if: always()`, and so did the nightly one when it

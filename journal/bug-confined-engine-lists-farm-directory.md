@@ -1,6 +1,6 @@
 # A confined engine can list a farm directory
 
-**Found by** a review of the documented limits. If the directory is beneath a runtime path, the names of its files are readable, although docs/confinement.md calls the whole directory unreadable.
+**Found by** a review of the documented limits. If the directory is beneath a runtime path, the names of its files are readable, although docs/farm/confinement.md calls the whole directory unreadable.
 
 **Cause.** Landlock's right to list a directory extends to every directory beneath it, and each ancestor of a protected path had that right.
 

@@ -10,6 +10,6 @@
 
 **Test.** That seed in `forbidden_corruptions_of_notes_are_reported`, which failed before the fix.
 
-**An error of the specification.** Seed 81,004,411 hides a tag of an item that another client deletes 2 s later, which leaves its field empty. docs/oracles.md allows that, because a
+**An error of the specification.** Seed 81,004,411 hides a tag of an item that another client deletes 2 s later, which leaves its field empty. docs/reference/oracles.md allows that, because a
 deletion may arrive field by field, but the specification lacked the rule. It now has it for an empty field whose item's latest creation or deletion is another client's deletion.
 That reading of the seed was wrong: the reader was offline, and the pass was [a bug of the oracle](bug-offline-tab-gets-deletion-excuse.md).

@@ -17,7 +17,7 @@ connection for each item.
 
 **Timers.** A process with 8 timers of one name after settlement gets the same rounds, and fails `timer_leak` by the same criteria. The test is
 `leaks::timer_for_each_edit_fails_unless_it_ends`, which was not run without the fix. Storage that grows a little with each edit is no bug of syncsim. Every
-log of operations does that, the templates' too, and docs/oracles.md lists it among what no check can decide.
+log of operations does that, the templates' too, and docs/reference/oracles.md lists it among what no check can decide.
 
 **Custom kinds.** An independent test of the oracles showed a false alarm of this fix. Every custom kind counted as an update, so the probe
 created 144 documents, each with its own connection.

@@ -1,6 +1,6 @@
 # An offline tab got the excuse of a deletion that had not arrived
 
-**Found.** A review saw that the corruption test's specification let any deletion empty a field, although docs/oracles.md requires that it can
+**Found.** A review saw that the corruption test's specification let any deletion empty a field, although docs/reference/oracles.md requires that it can
 have reached the reader. With that condition, seed 81,004,411 was a forbidden pass: a tab hides its own tag, and its device receives no
 message after another client deletes the item.
 

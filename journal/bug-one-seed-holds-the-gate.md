@@ -5,5 +5,5 @@
 **Cause.** A judgement is a serial chain of up to 20 remainders and their shrinks.
 
 **Not a bug.** It is a cost: no promise bounds the gate's duration, its conclusions are the same, and `--timeout` ends it with status 4 and resumes.
-docs/problems.md states it, and docs/performance.md has the figures. See [The gate of known failures](gate.md) and [The campaign on 1,000 machines](fleet-campaign.md).
+docs/guides/problems.md states it, and docs/performance.md has the figures. See [The gate of known failures](gate.md) and [The campaign on 1,000 machines](fleet-campaign.md).
 By reading, every judgement ends: each loop has a budget of events or a count of plans.

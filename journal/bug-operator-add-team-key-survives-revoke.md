@@ -31,7 +31,7 @@ Two runs of 70 random commands, outages and restores, with clients of three rele
 9 bytes for each revocation of its holder, so the 64 KiB of a handshake message allow about 7,000.
 
 **Clocks choose among two keys.** Of two reported keys from copies that do not know of each other, `--old-keys` takes the one with the later clock for the newest. That is no bug: only real time
-orders them, and docs/guarantees.md lists it. But two keys of one unit of 16 s both stayed valid. The command now refuses that. Test, not run without the fix: `revocation_of_old_keys_refuses_to_keep_two_keys_of_one_generation`.
+orders them, and docs/farm/guarantees.md lists it. But two keys of one unit of 16 s both stayed valid. The command now refuses that. Test, not run without the fix: `revocation_of_old_keys_refuses_to_keep_two_keys_of_one_generation`.
 
 ## Not fixed for released programs
 

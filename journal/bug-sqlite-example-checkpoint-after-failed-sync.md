@@ -6,7 +6,7 @@
 unsynced frames. The error closes the connection, whose checkpoint trusts the WAL index and copies the older frames at those offsets into the database. A file system that
 reverts the pages of a failed sync would do the same.
 
-**Fix.** The example sets `SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE`, and docs/async-and-sqlite.md says why.
+**Fix.** The example sets `SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE`, and docs/hosts/async-and-sqlite.md says why.
 
 **Cost.** The WAL stays after a close.
 

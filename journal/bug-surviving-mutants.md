@@ -18,4 +18,4 @@ The seventh omits the notification of a new epoch, and is equivalent: every tab 
 
 **Test.** `outbox::outbox_of_a_closed_tab_is_checked_although_the_faults_of_the_plan_repair_it`, and one of the mutants in CI's sample. The survivors' list had it before the probe.
 
-The other 7 need an interleaving that the presets rarely reach. That is the documented limit of sampling, which docs/bug-detection.md lists, and no oracle is known to accept their wrong states.
+The other 7 need an interleaving that the presets rarely reach. That is the documented limit of sampling, which docs/internals/bug-detection.md lists, and no oracle is known to accept their wrong states.

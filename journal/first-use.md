@@ -1,7 +1,7 @@
 # What a first use from the manual found
 
 The method: follow the tutorial, inject two other bugs into the template, and connect TinyBase with
-docs/typescript.md, all without reading syncsim's source. The first adapter ran on its first attempt, and
+docs/hosts/typescript.md, all without reading syncsim's source. The first adapter ran on its first attempt, and
 found a 3-step failure in its first 100 seeds. These problems had passed every test.
 
 ## A pass of the wrong engine

@@ -54,7 +54,7 @@ offset, and the engine's own read.
 
 - 600 generated histories on 8 variants of a replaying engine, with non-causal delivery, wipes, and lost
   and rejected edits, raise no alarm. Neither do yrs (YATA), Loro (Fugue) and Automerge (RGA); see
-  docs/adapters.md.
+  docs/reference/adapters.md.
 - Each of 4,800 single lost edits fails, unless the state differs at most in a register.
 - A wrong guess: that test first demanded that only a lost title or move may go unnoticed. It failed on a
   lost creation of a note that was deleted later. In an engine that ignores cyclic moves, that changed

@@ -56,3 +56,15 @@ not fail under all 8 other hash seeds, so their replay did depend on hash-map or
 - **Wrong guess: refuse unknown imports at start-up.** yrs links wasm-bindgen imports that it never calls, so it was
   refused. Now such an import traps when it is called, with the caller's line.
 - wasmtime's disk cache takes `replay` of the reference engine from 1.87 s to 0.07 s.
+
+## Replay under QEMU
+
+`scripts/run-in-qemu` is the third option. One run of each host gave the native trace hash. The CPU time is that of the whole command, with packing and booting, on a busy machine.
+
+| Host | Plan | Native | Emulated |
+| --- | --- | --- | --- |
+| Linked | A failure of the reference engine, `--original` | 0.2 s | 17 s |
+| JavaScript | A failure of the TypeScript template, `--original` | 1.1 s | 49 s |
+| Process | `quick` seed 9000 of examples/postgres | 1.3 s | 49 s |
+
+These ran on an x86_64 machine with Debian 12 and QEMU 7.2, without KVM. No Mac and no ARM machine was tested, and CI does not run the script.

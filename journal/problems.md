@@ -68,7 +68,7 @@ cores. Now only 200 remainders with a known symptom are shrunk; the others lose 
 
 ## On new bugs
 
-docs/problems.md has the figures, which miss the goals of 1.25 problems and no hidden bug. `grant_skips_backfill` and
+docs/guides/problems.md has the figures, which miss the goals of 1.25 problems and no hidden bug. `grant_skips_backfill` and
 `restore_not_reuploaded` both leave a client without a note, and are merged. A penalty for two clusters whose steps have no line in common
 did not separate them, and raised the problems of the reference mixtures from 1.17 to 1.29 for each bug, so it was dropped.
 

@@ -8,7 +8,7 @@ its first levels alone cost about 12 full executions (calculated), because each 
 
 Figures here are from `scripts/benchmark-detection shrinking` on seeds from 0 and from 1000000, on a shared
 machine. The second range was meant for the report, but its outliers led to another pass, so the tables in
-docs/bug-detection.md are from a third.
+docs/internals/bug-detection.md are from a third.
 
 ## What was chosen
 

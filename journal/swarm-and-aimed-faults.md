@@ -6,7 +6,7 @@ A plan has 5,000 edits over hours or days, and a sync takes milliseconds. A cras
 therefore almost never falls between a write and its sync. And a plan with every fault may repair, with one
 fault, the state that another broke. Both were known from other systems; neither was measured here at first.
 
-The current figures are in docs/bug-detection.md. This entry has what they mean and what else was tried.
+The current figures are in docs/internals/bug-detection.md. This entry has what they mean and what else was tried.
 
 ## Aimed faults
 

@@ -104,3 +104,11 @@ and 1 by `timeout`; with `announce=none`, 4 more fail `endless_messages`. The sa
 
 Yjs went from 243 to 120 lines, but kept a relay. y-websocket was not tried: it needs an ordered connection and exchanges state vectors, and the defect of 13.5.10 needs an update
 with a gap. The relay no longer compacts, and merges when it serves. 32 of 300 seeds now fail on 13.5.10, against 45; none of them fails on 13.5.11, and the saved plan still fails.
+
+## The versions behind the manual's table
+
+These notes belong to the table of [web stacks](../docs/reference/adapters.md#web-stacks).
+
+- Each seed was executed once, without shrinking, with the presets of commit fcb74147, which have smaller clock jumps. `quick` and 128 of the largest
+  `release` seeds ran on that commit, and the other `release` seeds on earlier ones, so a few of their failures are false alarms of those commits. RxDB's seed 65 has the verdict of a later build.
+- Three of Evolu's harness errors are `handler_timeout`, from its defect `endless_query`. Four are `memory_limit`, and have not been run to their end with a later build.
