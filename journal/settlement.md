@@ -120,3 +120,25 @@ Failing every resend that needs an edit, at any rate, was rejected: sending one'
 design without acknowledgements. Endless writes have no such excuse, and fail from one in 17 s on.
 
 The same restart finds a backend that reads its storage and serves a static: its clients show items that no disk holds.
+
+## The forms of the recovery stage
+
+The backend loses power and up to 8 clients restart. Once they show the agreed state again, up to
+8 clients are wiped, one for each of the busiest notebooks, and must download it. Each stage lasts `max_convergence_time`
+and uses only the contract's faults; with more than 32 clients they run at once. Without `backend` acknowledgements, one member of each notebook keeps its disk.
+With them, one seed in 4 wipes all clients of a plan with up to 8. Half of those restart the backend again. The others have the wipe first, together
+with the power loss, so that no client can upload what the backend's disk lacks. In a larger plan, one seed in 8 wipes up to 8 clients
+at the power loss and keeps the others stopped meanwhile.
+
+That power loss acts like one right after the last `backend` acknowledgement: the background writeback does not save what the backend
+wrote for that edit, or later. So a backend that acknowledges without a sync fails even in a plan without crashes.
+If the wipe comes first, that holds only if every edit was acknowledged `backend` or rejected, and the backend was never restored.
+
+A backend must also sync what it has recovered from the page cache. So 1 seed in 4 ends with further edits; 3 in 8 do if the power loss has destroyed a write.
+The backend's process crashes at its first sync for the first edit, at its second sync for the second, and so on, up to 4. If the backend acknowledges such an edit beside an unsynced write, it loses power
+after another `max_convergence_time`, and wiped clients must download the state while the others are stopped. If that acknowledgement takes longer than the writeback, up to two more edits
+are timed for a periodic resend of the client.
+
+With the fault `tab`, another seed in 8 ends with an edit in a tab that has just reloaded, and that closes at its first acknowledgement. The other tabs must upload it, although they do not reconnect.
+
+`convergence`, `durability` and the check for missing acknowledgements judge the state after each of these two probes, and the message of a failure says so. A custom model's own checks are not repeated.

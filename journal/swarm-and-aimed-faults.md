@@ -55,3 +55,8 @@ by one, on 5,000 `quick` seeds or 100 failures:
 | `ack_before_sync` | 15.0% | 13.5% |
 
 That is no loss and little gain on known bugs. They are kept for the code paths that they reach.
+
+## The versions behind the table of detection times
+
+In [that table](../docs/internals/bug-detection.md#time-to-the-first-failure), the rates up to `restore_not_reuploaded`, and the `release` rate of the next bug, are of commit fcb74147, whose presets have smaller clock
+jumps. The two shrinking columns are of commit 2cd748d4.
