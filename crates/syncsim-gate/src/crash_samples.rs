@@ -10,7 +10,7 @@ use syncsim_core::id::Seed;
 use syncsim_core::plan::Plan;
 use syncsim_core::result::{ExecutionResult, Outcome, Violation};
 use syncsim_core::stage::Stage;
-use syncsim_runner::failure::{CallSite, CrashMessage, Symptom};
+use syncsim_runner::failure::{CallSite, CrashMessage, ShrunkFailure, Symptom};
 use syncsim_shrink::{
     EngineHost, Recording, Subsearch, SubsearchResult, SubsearchSeries, hash_plan,
 };
@@ -274,8 +274,12 @@ impl PlanExecutor for CrashRecorder<'_> {
         self.executor.trace_plan(build, plan, visit_record)
     }
 
-    fn count_idle_jobs(&self) -> usize {
-        self.executor.count_idle_jobs()
+    fn start_shrink(&mut self) -> Option<ShrunkFailure> {
+        self.executor.start_shrink()
+    }
+
+    fn end_shrink(&mut self, failure: &ShrunkFailure) {
+        self.executor.end_shrink(failure);
     }
 
     fn prefetch_plans(&mut self, build: BuildRole, plans: &[Plan]) {

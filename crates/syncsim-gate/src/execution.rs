@@ -8,7 +8,7 @@ use syncsim_core::result::{ExecutionResult, HarnessError, HarnessErrorReason, Ou
 use syncsim_core::stage::Stage;
 use syncsim_core::trace::TraceRecord;
 use syncsim_runner::AttemptFailureCause;
-use syncsim_runner::failure::{Symptom, TRUNCATION_MARKER};
+use syncsim_runner::failure::{ShrunkFailure, Symptom, TRUNCATION_MARKER};
 use syncsim_runner::protocol::RunnerError;
 use syncsim_shrink::{EngineHost, Recording, Subsearch, SubsearchResult, SubsearchSeries};
 
@@ -107,10 +107,12 @@ pub trait PlanExecutor {
         visit_record: RecordVisitor<'_>,
     ) -> Result<(), GateError>;
 
-    /// Returns how many more plans could run now without delaying other work.
-    fn count_idle_jobs(&self) -> usize {
-        0
+    /// The calls up to [`Self::end_shrink`] belong to one shrink. Only a prediction returns a failure, which replaces them.
+    fn start_shrink(&mut self) -> Option<ShrunkFailure> {
+        None
     }
+
+    fn end_shrink(&mut self, _failure: &ShrunkFailure) {}
 
     /// Starts `plans`, for which `execute_plan` may be called later. It changes no result.
     fn prefetch_plans(&mut self, _build: BuildRole, _plans: &[Plan]) {}

@@ -14,6 +14,7 @@ mod execution;
 mod inputs;
 mod judgement;
 mod known;
+mod prediction;
 mod restoration;
 mod samples;
 mod shrinking;
@@ -33,6 +34,7 @@ pub use self::judgement::{FailingSeed, Judgement, judge_seed};
 pub use self::known::{
     FileCheck, KnownFailure, SavedFailure, SavedPlanStatus, SeedKey, check_saved_failure,
 };
+pub use self::prediction::{ExecutionKey, JudgementProgress, Prediction};
 pub use self::samples::{MAX_SAMPLE_KEY_COUNT, SAMPLE_COUNT, SampleFindings, apply_samples};
 pub use self::shrinking::is_shrunk_against_baseline;
 pub use self::tally::{GateOutcome, GateTally};

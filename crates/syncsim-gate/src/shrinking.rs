@@ -235,6 +235,9 @@ fn run_shrinker(
     plan: &Plan,
     state: ShrinkState,
 ) -> Result<ShrunkFailure, GateError> {
+    if let Some(predicted_failure) = candidates.executor.start_shrink() {
+        return Ok(predicted_failure);
+    }
     let options = ShrinkOptions {
         host: candidates.executor.get_host(),
         lacks_bulk_steps: !candidates.executor.has_bulk_steps(),
@@ -245,6 +248,7 @@ fn run_shrinker(
             if candidates.remaining_work == 0 {
                 failure.status = ShrinkStatus::Partial;
             }
+            candidates.executor.end_shrink(&failure);
             Ok(*failure)
         }
         ShrinkOutcome::Nondeterministic { message } => Err(GateError::Nondeterministic(message)),

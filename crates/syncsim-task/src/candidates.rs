@@ -69,6 +69,25 @@ impl CandidateRunner {
             .flush_tasks(Duration::from_micros(self.mean_cpu_micros));
     }
 
+    /// Starts all stages of `plan` if a job slot is idle now. Another worker gets it as a difference from
+    /// `seed_plan`, the generated plan of some seed. The task is for [`Self::adopt_task`] of a runner with equal limits.
+    pub fn start_speculative_plan(&self, plan: &Plan, seed_plan: &Plan) -> Option<PendingTask> {
+        debug_assert_eq!(self.last_stage, None);
+        let source = PlanSource::Plan(plan);
+        let operation = self.create_operation(None);
+        self.queue
+            .start_speculative_operation(source, self.limits, operation, Some(seed_plan))
+    }
+
+    /// Makes `task`, of [`Self::start_speculative_plan`], a prefetched plan.
+    pub fn adopt_task(&mut self, mut task: PendingTask) {
+        if self.last_stage.is_none() {
+            task.take_purpose(&self.queue);
+            // It precedes any other task of its plan, which has started later.
+            self.prefetched_tasks.insert(0, task);
+        }
+    }
+
     /// Later executions end after `stage`, or have all stages if it is `None`. It cancels the
     /// prefetched plans.
     pub fn set_last_stage(&mut self, stage: Option<Stage>) {

@@ -126,6 +126,11 @@ impl PendingTask {
         self.task.find_plan()
     }
 
+    /// Gives the task's event the purpose of `queue`.
+    pub(crate) fn take_purpose(&mut self, queue: &TaskQueue) {
+        self.event.purpose = queue.purpose;
+    }
+
     /// Returns the last attempt's result. `run_inline` makes those that run on the calling thread.
     pub(crate) fn repeat_attempts(
         mut self,
@@ -395,6 +400,29 @@ impl TaskQueue {
         pending
     }
 
+    /// Like [`Self::start_operation`]. See [`QueueBackend::start_speculative_round`].
+    pub(crate) fn start_speculative_operation(
+        &self,
+        source: PlanSource<'_>,
+        limits: ExecutionLimits,
+        operation: TaskOperation,
+        seed_plan: Option<&Plan>,
+    ) -> Option<PendingTask> {
+        if self.is_past_deadline() {
+            return None;
+        }
+        let task = Arc::new(PlanTask::RunPlan {
+            plan: source.into(),
+            limits,
+            operation,
+        });
+        let backend = &self.shared.backend;
+        let receiver = backend.start_speculative_round(task.clone(), seed_plan)?;
+        let mut pending = self.prepare_task(task);
+        pending.receiver = Some(receiver);
+        Some(pending)
+    }
+
     /// Returns a task that starts when it is awaited, if possible on the calling thread.
     pub(crate) fn prepare_operation(
         &self,
@@ -420,6 +448,19 @@ impl TaskQueue {
         }
         let task = self.prepare_operation(source, Default::default(), TaskOperation::GeneratePlan);
         expect_output!(task.wait_for_output(), TaskOutput::Plan(plan) => *plan)
+    }
+
+    /// Like [`Self::resolve_plan`]. Returns `None` after an error, or if it would wait for another task.
+    pub fn try_resolve_plan(&self, source: PlanSource<'_>) -> Option<Plan> {
+        if let Some(mut executor) = self.lend_executor() {
+            return executor.resolve_plan(source).ok();
+        }
+        let operation = TaskOperation::GeneratePlan;
+        let task = self.start_speculative_operation(source, Default::default(), operation, None)?;
+        match task.wait_for_output() {
+            Ok(TaskOutput::Plan(plan)) => Some(*plan),
+            _ => None,
+        }
     }
 
     /// Returns the last attempt, which may have been killed.
@@ -470,11 +511,11 @@ impl TaskQueue {
         backend.lend_executor()
     }
 
-    fn prepare_task(&self, task: PlanTask) -> PendingTask {
+    fn prepare_task(&self, task: impl Into<Arc<PlanTask>>) -> PendingTask {
         self.shared.started_count.fetch_add(1, Relaxed);
         PendingTask {
             queue: self.clone(),
-            task: Arc::new(task),
+            task: task.into(),
             receiver: None,
             event: TaskEvent {
                 purpose: self.purpose,

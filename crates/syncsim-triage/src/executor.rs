@@ -1,5 +1,7 @@
 //! Executes the gate's plans as tasks of one queue for each build.
 
+use std::sync::Arc;
+
 use syncsim_core::contract::Contract;
 use syncsim_core::plan::Plan;
 use syncsim_core::result::{ExecutionResult, Oracle};
@@ -9,10 +11,13 @@ use syncsim_gate::{
     BuildRole, CheckedEdits, GateBuild, GateError, GateInputs, PlanExecutor, RecordVisitor,
 };
 use syncsim_runner::checkout_paths::CheckoutPaths;
+use syncsim_runner::failure::ShrunkFailure;
 use syncsim_runner::plan_contract::check_plan_contract;
 use syncsim_runner::{Attempt, EngineDescription, ExecutionLimits, create_error_result};
 use syncsim_shrink::{EngineHost, Recording, Subsearch, SubsearchResult, SubsearchSeries};
-use syncsim_task::{CandidateRunner, JobCounts, RetryOutcome, TaskPurpose, TaskQueue};
+use syncsim_task::{CandidateRunner, JobCounts, PendingTask, RetryOutcome, TaskPurpose, TaskQueue};
+
+use crate::progress::SharedProgress;
 
 /// One queue for each build of a [`GateInputs`].
 pub struct GateQueues {
@@ -41,6 +46,8 @@ pub struct QueueExecutor {
     fixed: Option<BuildRunner>,
     /// Those of the current build. A baseline or a worker of an earlier release has none.
     checkout_paths: CheckoutPaths,
+    /// That of the running judgement, if it has a look-ahead.
+    pub(crate) progress: Option<Arc<SharedProgress>>,
 }
 
 impl QueueExecutor {
@@ -61,6 +68,7 @@ impl QueueExecutor {
             current: create_runner(current, TaskPurpose::Gate),
             baseline: baseline.map(|build| create_runner(build, TaskPurpose::Baseline)),
             fixed: fixed.map(|build| create_runner(build, TaskPurpose::Baseline)),
+            progress: None,
         }
     }
 
@@ -90,6 +98,7 @@ impl QueueExecutor {
             baseline: self.baseline.as_ref().map(BuildRunner::create_sibling),
             fixed: self.fixed.as_ref().map(BuildRunner::create_sibling),
             checkout_paths: self.checkout_paths.clone(),
+            progress: None,
         }
     }
 
@@ -99,6 +108,54 @@ impl QueueExecutor {
 
     pub(crate) fn get_current_queue(&self) -> &TaskQueue {
         &self.current.runner.queue
+    }
+
+    /// Returns true if some build has an idle job slot besides that of the judgement.
+    pub(crate) fn has_idle_job(&self) -> bool {
+        let builds = [
+            Some(&self.current),
+            self.baseline.as_ref(),
+            self.fixed.as_ref(),
+        ];
+        let mut builds = builds.into_iter().flatten();
+        builds.any(|build| build.runner.queue.count_jobs().idle_count > 1)
+    }
+
+    /// See [`CandidateRunner::start_speculative_plan`].
+    pub(crate) fn start_speculative_plan(
+        &self,
+        role: BuildRole,
+        plan: &Plan,
+        seed_plan: &Plan,
+    ) -> Option<PendingTask> {
+        let build = match role {
+            BuildRole::Current => &self.current,
+            BuildRole::Baseline => self.baseline.as_ref()?,
+            BuildRole::Fixed => self.fixed.as_ref()?,
+        };
+        if build.runner.queue.count_jobs().idle_count <= 1 {
+            return None;
+        }
+        check_plan_contract(plan, &build.description.contract).ok()?;
+        build.runner.start_speculative_plan(plan, seed_plan)
+    }
+
+    fn find_result(
+        &mut self,
+        role: BuildRole,
+        plan: &Plan,
+        recording: Option<&mut Recording>,
+    ) -> Result<Option<ExecutionResult>, GateError> {
+        let (runner, contract) = self.get_runner(role);
+        if check_plan_contract(plan, contract).is_err() {
+            return Ok(None);
+        }
+        let Some(outcome) = runner.execute_plan(plan, recording)? else {
+            return Ok(None);
+        };
+        let mut result = require_result(outcome)?;
+        self.checkout_paths.rewrite_outcome(&mut result.outcome);
+        Ok(Some(result))
     }
 
     fn get_runner(&mut self, role: BuildRole) -> (&mut CandidateRunner, &Contract) {
@@ -172,16 +229,15 @@ impl PlanExecutor for QueueExecutor {
         plan: &Plan,
         recording: Option<&mut Recording>,
     ) -> Result<Option<ExecutionResult>, GateError> {
-        let (runner, contract) = self.get_runner(role);
-        if check_plan_contract(plan, contract).is_err() {
-            return Ok(None);
-        }
-        let Some(outcome) = runner.execute_plan(plan, recording)? else {
-            return Ok(None);
+        let Some(progress) = self.progress.clone() else {
+            return self.find_result(role, plan, recording);
         };
-        let mut result = require_result(outcome)?;
-        self.checkout_paths.rewrite_outcome(&mut result.outcome);
-        Ok(Some(result))
+        if let Some(task) = progress.start_execution(role, plan) {
+            self.get_runner(role).0.adopt_task(task);
+        }
+        let result = self.find_result(role, plan, recording)?;
+        progress.end_execution(plan, &result);
+        Ok(result)
     }
 
     fn trace_plan(
@@ -197,8 +253,17 @@ impl PlanExecutor for QueueExecutor {
         }
     }
 
-    fn count_idle_jobs(&self) -> usize {
-        self.count_jobs().idle_count
+    fn start_shrink(&mut self) -> Option<ShrunkFailure> {
+        if let Some(progress) = &self.progress {
+            progress.start_shrink();
+        }
+        None
+    }
+
+    fn end_shrink(&mut self, failure: &ShrunkFailure) {
+        if let Some(progress) = &self.progress {
+            progress.end_shrink(failure);
+        }
     }
 
     fn prefetch_plans(&mut self, role: BuildRole, plans: &[Plan]) {

@@ -6,6 +6,8 @@
 
 mod executor;
 mod judgement;
+mod lookahead;
+mod progress;
 
 pub use syncsim_gate::{
     FileChecks, GATE_VERSION, GateBuild, GateInputs, GateInputsError, Judgement,

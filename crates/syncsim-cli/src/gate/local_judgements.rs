@@ -182,7 +182,13 @@ impl LocalGate<'_> {
         }
         let mut executor = self.executor.create_sibling();
         Ok(
-            match judge_failure(&mut executor, &failure, is_thorough, &self.known_failures) {
+            match judge_failure(
+                &mut executor,
+                &failure,
+                None,
+                is_thorough,
+                &self.known_failures,
+            ) {
                 Ok(judgement) => {
                     let mut file = self.progress_file.lock().expect("no holder panics");
                     file.save_judgement(key, &judgement);

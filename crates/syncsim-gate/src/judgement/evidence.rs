@@ -174,8 +174,8 @@ impl Judge<'_, '_> {
                 if has_protocol_changed(self.executor, plan)? {
                     return Ok(false);
                 }
-                let result = self.executor.execute_plan(BuildRole::Current, plan, None)?;
-                Ok(result.is_some_and(|it| it.event_count != baseline_result.event_count))
+                let event_count = self.count_own_events()?;
+                Ok(event_count.is_some_and(|count| count != baseline_result.event_count))
             }
             _ => Ok(true),
         }

@@ -44,11 +44,9 @@ const AVOIDANCES: [Avoidance; 3] = [
 
 impl Judge<'_, '_> {
     pub(super) fn search_extra_plans(&mut self) -> Result<(), Interruption> {
+        // Both are generated first, so that a prediction has the second while the first occupies the executor.
         let first_plans = (0..MIN_PLAN_COUNT).map(|index| self.create_extra_plan(index));
         let first_plans = first_plans.collect::<Result<Vec<_>, _>>()?;
-        for plan in &first_plans[1..] {
-            self.prefetch_plan(BuildRole::Current, plan);
-        }
         let mut has_passed = false;
         for plan in &first_plans {
             has_passed |= self.judge_extra_plan(plan)?;

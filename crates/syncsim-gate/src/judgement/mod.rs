@@ -41,6 +41,8 @@ pub struct FailingSeed<'a> {
     pub plan: &'a Plan,
     /// The violation of `plan`.
     pub violation: &'a Violation,
+    /// The events of `plan`, if the caller has its result. It saves an execution, and changes no conclusion.
+    pub event_count: Option<u64>,
     pub shrunk_failure: Option<&'a ShrunkFailure>,
     /// Generates the plans of other seeds of the same scenario.
     pub generate_plan: PlanGenerator<'a>,
@@ -145,9 +147,6 @@ struct Judge<'a, 'b> {
 
 impl Judge<'_, '_> {
     fn judge_failures(&mut self) -> Result<(), Interruption> {
-        for build in [BuildRole::Baseline, BuildRole::Fixed] {
-            self.prefetch_plan(build, self.seed.plan);
-        }
         let remaining_failure = self.execute_on_fixed_build()?;
         let own_result = self.judge_own_failure();
         if let Some(remaining_failure) = remaining_failure
@@ -248,12 +247,14 @@ impl Judge<'_, '_> {
         is_covered(self.known_failures, violation) || self.is_listed(violation)
     }
 
-    /// The result may not be needed, so it takes only an idle job slot.
-    fn prefetch_plan(&mut self, build: BuildRole, plan: &Plan) {
-        if self.executor.has_build(build) && self.executor.count_idle_jobs() > 1 {
-            self.executor
-                .prefetch_plans(build, std::slice::from_ref(plan));
+    /// Returns the events of the seed's plan on the current build.
+    fn count_own_events(&mut self) -> Result<Option<u64>, GateError> {
+        if self.seed.event_count.is_some() {
+            return Ok(self.seed.event_count);
         }
+        let plan = self.seed.plan;
+        let result = self.executor.execute_plan(BuildRole::Current, plan, None)?;
+        Ok(result.map(|result| result.event_count))
     }
 
     fn execute_counted(

@@ -191,7 +191,6 @@ impl Judge<'_, '_> {
                 self.used_work += self.executor.compute_work(plan, result.as_ref());
             }
         }
-        self.prefetch_plan(BuildRole::Baseline, plan);
         self.execute_counted(BuildRole::Current, plan)
     }
 
@@ -199,15 +198,18 @@ impl Judge<'_, '_> {
         if let Some(event_limit) = search.event_limit {
             return Ok(event_limit);
         }
-        // The recorder has the baseline's result already.
-        let build = if self.executor.has_baseline() {
-            BuildRole::Baseline
+        let event_count = if self.executor.has_baseline() {
+            // The recorder has this result already.
+            let plan = self.seed.plan;
+            let result = self
+                .executor
+                .execute_plan(BuildRole::Baseline, plan, None)?;
+            result.map(|result| result.event_count)
         } else {
-            BuildRole::Current
+            self.count_own_events()?
         };
-        let result = self.executor.execute_plan(build, self.seed.plan, None)?;
-        let event_count = result.map_or(0, |result| result.event_count);
-        let event_limit = BASE_REMAINDER_EVENT_LIMIT + REMAINDER_EVENT_FACTOR * event_count;
+        let event_limit =
+            BASE_REMAINDER_EVENT_LIMIT + REMAINDER_EVENT_FACTOR * event_count.unwrap_or(0);
         Ok(*search.event_limit.insert(event_limit))
     }
 

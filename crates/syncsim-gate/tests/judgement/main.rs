@@ -204,6 +204,7 @@ impl ScriptedExecutor {
             key: self.seed_key.clone(),
             plan: seed_plan,
             violation: &create_violation(seed_kind, seed_plan.seed.0),
+            event_count: None,
             shrunk_failure: Some(&failure),
             generate_plan: &|seed| Ok(generate_plan.map_or(seed_plan.clone(), |it| it(seed))),
             estimate_size: &estimate_size,

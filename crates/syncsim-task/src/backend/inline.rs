@@ -2,13 +2,16 @@
 //! Only tasks that start before they are needed go to other threads.
 
 use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Instant;
 
 use syncsim_core::plan::Plan;
 use syncsim_executor::{AbortHandle, Build, Executor};
 use syncsim_runner::{ContainmentLevel, ExecutionLimits};
 use syncsim_shrink::Subsearch;
 
-use super::interface::{JobCounts, OutputReceiver, QueueBackend, StartedSubsearch};
+use super::interface::{
+    JobCounts, OutputReceiver, QueueBackend, RoundOutput, StartedSubsearch, create_deadline_error,
+};
 use super::local::{LocalPool, Ticket, start_on_pool};
 use crate::execution::run_task;
 use crate::task::PlanTask;
@@ -67,6 +70,37 @@ impl InlineBackend {
         self.pool.submit_task(&self.build, Some(self.level), task)
     }
 
+    /// Runs `task` on the calling thread's core until it ends, or until `wait_for_copy` returns the output of another
+    /// execution of it. That function must block for a few milliseconds.
+    pub(crate) fn race_task(
+        &self,
+        task: Arc<PlanTask>,
+        deadline: Option<Instant>,
+        mut wait_for_copy: impl FnMut() -> Option<RoundOutput>,
+    ) -> RoundOutput {
+        // An abort ends an executor for good, so the task gets one of its own.
+        let pool = LocalPool::new(1);
+        let ticket = pool.submit_task(&self.build, Some(self.level), task);
+        let output = loop {
+            if let Some(output) = ticket.try_receive_output().or_else(&mut wait_for_copy) {
+                break output;
+            }
+            if let Err(error) = self.abort_handle.check_not_aborted() {
+                break Err(error).into();
+            }
+            if deadline.is_some_and(|time| time <= Instant::now()) {
+                break Err(create_deadline_error()).into();
+            }
+        };
+        self.end_pool_tasks(&pool);
+        output
+    }
+
+    fn end_pool_tasks(&self, pool: &LocalPool) {
+        let cpu_micros = pool.end_tasks();
+        self.executor.lock_executor().add_cpu_micros(cpu_micros);
+    }
+
     /// The receiver runs `task` on the calling thread if its `ticket` has not started by then.
     pub(crate) fn create_receiver(&self, ticket: Ticket, task: Arc<PlanTask>) -> OutputReceiver {
         let executor = self.executor.clone();
@@ -97,14 +131,23 @@ impl InlineBackend {
 
 impl Drop for InlineBackend {
     fn drop(&mut self) {
-        let cpu_micros = self.pool.end_tasks();
-        self.executor.lock_executor().add_cpu_micros(cpu_micros);
+        self.end_pool_tasks(&self.pool);
     }
 }
 
 impl QueueBackend for InlineBackend {
     fn start_round(&self, task: Arc<PlanTask>) -> OutputReceiver {
         self.create_receiver(self.submit_task(task.clone()), task)
+    }
+
+    fn start_speculative_round(
+        &self,
+        task: Arc<PlanTask>,
+        _: Option<&Plan>,
+    ) -> Option<OutputReceiver> {
+        let has_idle_core = self.pool.count_jobs().idle_count > 0;
+        let ticket = has_idle_core.then(|| self.submit_task(task.clone()).mark_as_long())?;
+        Some(self.create_receiver(ticket, task))
     }
 
     fn start_subsearches(

@@ -71,6 +71,16 @@ pub trait QueueBackend: Send + Sync {
         Vec::new()
     }
 
+    /// Starts `task`, which may be long and may not be needed, if a job slot is idle now besides that of the search.
+    /// Another worker gets its plan as a difference from `seed_plan`, which is the generated plan of some seed.
+    fn start_speculative_round(
+        &self,
+        task: Arc<PlanTask>,
+        _seed_plan: Option<&Plan>,
+    ) -> Option<OutputReceiver> {
+        (self.count_jobs().idle_count > 1).then(|| self.start_round(task))
+    }
+
     fn count_jobs(&self) -> JobCounts;
 
     /// Returns an executor for the calling thread, if the backend has one that is free.

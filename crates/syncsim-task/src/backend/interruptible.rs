@@ -17,14 +17,35 @@ pub(crate) struct InterruptibleBackend {
     pub find_end_time: fn() -> Option<Instant>,
 }
 
+impl InterruptibleBackend {
+    fn is_past_end_time(&self) -> bool {
+        (self.find_end_time)().is_some_and(|time| time <= Instant::now())
+    }
+
+    fn add_end_time(&self, receiver: OutputReceiver) -> OutputReceiver {
+        let find_end_time = self.find_end_time;
+        Box::new(move |deadline| receiver(deadline.into_iter().chain(find_end_time()).min()))
+    }
+}
+
 impl QueueBackend for InterruptibleBackend {
     fn start_round(&self, task: Arc<PlanTask>) -> OutputReceiver {
-        let find_end_time = self.find_end_time;
-        if find_end_time().is_some_and(|time| time <= Instant::now()) {
+        if self.is_past_end_time() {
             return Box::new(|_| Err(create_deadline_error()).into());
         }
-        let receiver = self.backend.start_round(task);
-        Box::new(move |deadline| receiver(deadline.into_iter().chain(find_end_time()).min()))
+        self.add_end_time(self.backend.start_round(task))
+    }
+
+    fn start_speculative_round(
+        &self,
+        task: Arc<PlanTask>,
+        seed_plan: Option<&Plan>,
+    ) -> Option<OutputReceiver> {
+        if self.is_past_end_time() {
+            return None;
+        }
+        let receiver = self.backend.start_speculative_round(task, seed_plan)?;
+        Some(self.add_end_time(receiver))
     }
 
     fn start_subsearches(

@@ -68,16 +68,47 @@ pub(crate) struct Ticket {
     id: u64,
     /// The mutex only makes the ticket `Sync`.
     receiver: Mutex<mpsc::Receiver<RoundOutput>>,
+    /// Whether its cancellation aborts even a young task.
+    is_long: bool,
 }
 
 impl Drop for Ticket {
     fn drop(&mut self) {
         self.withdraw_task();
-        self.abort_task(MIN_ABORT_AGE);
+        if self.is_long {
+            self.abort_task(Duration::ZERO);
+        } else {
+            self.abort_task(MIN_ABORT_AGE);
+        }
     }
 }
 
 impl Ticket {
+    /// For a task that may take minutes, and so must not run to its end after a cancellation.
+    #[must_use]
+    pub fn mark_as_long(mut self) -> Self {
+        self.is_long = true;
+        self
+    }
+
+    /// Returns `None` if the task has not ended.
+    pub fn try_receive_output(&self) -> Option<RoundOutput> {
+        let receiver = self.receiver.lock().expect("no holder panics");
+        match receiver.try_recv() {
+            Ok(output) => Some(output),
+            Err(mpsc::TryRecvError::Empty) => None,
+            Err(mpsc::TryRecvError::Disconnected) => Some(Err(self.create_loss_error()).into()),
+        }
+    }
+
+    fn create_loss_error(&self) -> ExecutorError {
+        if self.shared.lock_state().is_closed {
+            create_closed_error()
+        } else {
+            ExecutorError::Host("the task's thread panicked".to_owned())
+        }
+    }
+
     /// Returns true if the task had not started. It then never does.
     pub fn withdraw_task(&self) -> bool {
         let mut state = self.shared.lock_state();
@@ -90,11 +121,12 @@ impl Ticket {
     }
 
     fn abort_task(&self, min_age: Duration) {
-        let state = self.shared.lock_state();
-        if let Some(Some((start_time, handle))) = state.running_tasks.get(&self.id)
-            && start_time.elapsed() >= min_age
-        {
-            handle.abort();
+        let mut state = self.shared.lock_state();
+        match state.running_tasks.get(&self.id) {
+            Some(Some((start_time, handle))) if start_time.elapsed() >= min_age => handle.abort(),
+            // Its runner is starting, and will not execute a task without an entry.
+            Some(None) if min_age.is_zero() => _ = state.running_tasks.remove(&self.id),
+            _ => {}
         }
     }
 
@@ -114,17 +146,12 @@ impl Ticket {
         deadline: Option<Instant>,
         abort_handle: Option<&AbortHandle>,
     ) -> Option<RoundOutput> {
-        let receiver = self.receiver.lock().expect("only this call locks it");
+        let receiver = self.receiver.lock().expect("no holder panics");
         let remaining_time = deadline.map(|time| time.saturating_duration_since(Instant::now()));
         let timeout = remaining_time.map_or(POLL_INTERVAL, |time| time.min(POLL_INTERVAL));
         let error = match receiver.recv_timeout(timeout) {
             Ok(output) => return Some(output),
-            Err(mpsc::RecvTimeoutError::Disconnected) if self.shared.lock_state().is_closed => {
-                create_closed_error()
-            }
-            Err(mpsc::RecvTimeoutError::Disconnected) => {
-                ExecutorError::Host("the task's thread panicked".to_owned())
-            }
+            Err(mpsc::RecvTimeoutError::Disconnected) => self.create_loss_error(),
             Err(_) if Some(timeout) == remaining_time => create_deadline_error(),
             Err(_) => abort_handle?.check_not_aborted().err()?,
         };
@@ -142,18 +169,10 @@ pub(crate) fn start_on_pool(
 ) -> Vec<StartedSubsearch> {
     let start_task = |(subsearch, task)| -> StartedSubsearch {
         let ticket = submit_task(Arc::new(task));
-        let poll_result = move || {
-            // The closure must own the whole ticket, and not only its field.
-            let ticket = &ticket;
-            let receiver = ticket.receiver.lock().expect("only this call locks it");
-            match receiver.try_recv() {
-                Err(mpsc::TryRecvError::Empty) => Poll::Pending,
-                output => Poll::Ready(
-                    output
-                        .ok()
-                        .and_then(|it| it.result.ok())
-                        .and_then(TaskOutput::into_subsearch_result),
-                ),
+        let poll_result = move || match ticket.try_receive_output() {
+            None => Poll::Pending,
+            Some(RoundOutput { result, .. }) => {
+                Poll::Ready(result.ok().and_then(TaskOutput::into_subsearch_result))
             }
         };
         (subsearch, Box::new(poll_result))
@@ -251,6 +270,19 @@ impl QueueBackend for LocalBackend {
         Box::new(move |deadline| ticket.wait_for_output(deadline))
     }
 
+    fn start_speculative_round(
+        &self,
+        task: Arc<PlanTask>,
+        _: Option<&Plan>,
+    ) -> Option<OutputReceiver> {
+        if self.count_jobs().idle_count <= 1 {
+            return None;
+        }
+        let ticket = self.shared.submit_task(&self.build, self.level, task);
+        let ticket = ticket.mark_as_long();
+        Some(Box::new(move |deadline| ticket.wait_for_output(deadline)))
+    }
+
     fn start_subsearches(
         &self,
         plan: &Plan,
@@ -322,6 +354,7 @@ impl SharedState {
             shared: self.clone(),
             id,
             receiver: Mutex::new(receiver),
+            is_long: false,
         }
     }
 
@@ -384,7 +417,7 @@ impl SharedState {
             None => executor.insert(Executor::start(&task.build, task.level)?),
         };
         let mut state = self.lock_state();
-        if state.is_closed {
+        if state.is_closed || !state.running_tasks.contains_key(&id) {
             return Err(create_closed_error());
         }
         let running_task = (Instant::now(), executor.get_abort_handle());

@@ -35,6 +35,9 @@ const MAX_UNBASED_STEP_COUNT: usize = 256;
 /// One search cannot derive candidates for more helpers.
 const MAX_BATCH_COUNT: usize = 32;
 const REOPENING_DELAY: Duration = Duration::from_secs(1);
+/// A helper that has had a speculative plan for less time is not ahead by more than the start of a further runner.
+const MIN_RACE_AGE: Duration = Duration::from_secs(1);
+const RACE_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 struct SpreadingBackend(Arc<SharedState>);
 
@@ -117,6 +120,22 @@ impl QueueBackend for SpreadingBackend {
             let guard = guard;
             guard.shared.receive_output(guard.id, deadline)
         })
+    }
+
+    fn start_speculative_round(
+        &self,
+        task: Arc<PlanTask>,
+        seed_plan: Option<&Plan>,
+    ) -> Option<OutputReceiver> {
+        let shared = self.0.clone();
+        if let Some(receiver) = shared.inline.start_speculative_round(task.clone(), None) {
+            return Some(receiver);
+        }
+        let batch = shared.send_speculative_plan(task.find_candidate()?, seed_plan?)?;
+        let sent_at = Instant::now();
+        Some(Box::new(move |deadline| {
+            shared.race_helper(task, batch, sent_at, deadline)
+        }))
     }
 
     fn flush_rounds(&self, candidate_duration: Duration) {
@@ -302,7 +321,8 @@ impl SharedState {
         let mut batch = None;
         for seed in [self.search.seed, candidates[0].plan.seed] {
             if !batch.as_ref().is_some_and(CandidateBatch::is_compact) {
-                batch = Some(CandidateBatch::new(self.find_base(state, seed), candidates));
+                let base = self.find_base(state, seed).map(|(key, plan)| (key, plan));
+                batch = Some(CandidateBatch::new(base, candidates));
             }
         }
         batch.expect("the loop sets it")
@@ -329,12 +349,64 @@ impl SharedState {
             Location::Remote(remote) => self.wait_for_helper(&remote, candidate_duration, deadline),
             Location::Inline(output) => output,
         };
-        output.unwrap_or_else(
-            || match self.inline.lend_executor().filter(|_| deadline.is_none()) {
-                Some(mut executor) => run_task(&mut executor, &task).into(),
-                None => self.inline.start_round(task)(deadline),
-            },
-        )
+        output.unwrap_or_else(|| self.run_locally(task, deadline))
+    }
+
+    fn run_locally(&self, task: Arc<PlanTask>, deadline: Option<Instant>) -> RoundOutput {
+        match self.inline.lend_executor().filter(|_| deadline.is_none()) {
+            Some(mut executor) => run_task(&mut executor, &task).into(),
+            None => self.inline.start_round(task)(deadline),
+        }
+    }
+
+    /// Returns `None` if the search's share of the idle workers is in use, or `candidate` is too large for the leader.
+    fn send_speculative_plan(
+        &self,
+        candidate: Candidate<'_>,
+        seed_plan: &Plan,
+    ) -> Option<SentBatch> {
+        let mut state = self.lock_state();
+        self.update_connection(&mut state);
+        let connection = state.connection.as_ref()?;
+        if connection.count_pending_batches() >= self.count_remote_jobs(&state) {
+            return None;
+        }
+        let key = (candidate.plan.steps.len() > MAX_UNBASED_STEP_COUNT)
+            .then(|| SeedPlanKey::new(&self.search.scenario, seed_plan.seed, seed_plan));
+        let base = key.as_ref().map(|key| (key, seed_plan));
+        connection.send_batch(CandidateBatch::new(base, &[candidate]))
+    }
+
+    /// Nothing bounds the duration of a whole plan, so no timeout tells a lost or slow helper from a working one. This
+    /// core therefore executes `task` too, and the first output counts.
+    fn race_helper(
+        &self,
+        task: Arc<PlanTask>,
+        mut batch: SentBatch,
+        sent_at: Instant,
+        deadline: Option<Instant>,
+    ) -> RoundOutput {
+        if batch.wait_until(Instant::now()) || sent_at.elapsed() < MIN_RACE_AGE {
+            let output = self.accept_report(&batch, 0);
+            drop(batch);
+            return output.unwrap_or_else(|| self.run_locally(task, deadline));
+        }
+        self.inline.race_task(task, deadline, || {
+            let has_ended = batch.wait_until(Instant::now() + RACE_POLL_INTERVAL);
+            let output = self.accept_report(&batch, 0);
+            if has_ended && output.is_none() {
+                std::thread::sleep(RACE_POLL_INTERVAL);
+            }
+            output
+        })
+    }
+
+    /// Returns the output of candidate `index` of `batch` if it has one, and records its machine as a helper.
+    fn accept_report(&self, batch: &SentBatch, index: usize) -> Option<RoundOutput> {
+        let (machine, report) = batch.find_report(index)?;
+        let attempt = Attempt::Completed(Box::new(report.clone()));
+        let is_recorded = self.search.helpers.add_machine(machine);
+        is_recorded.then(|| Ok(TaskOutput::Candidate(attempt, None)).into())
     }
 
     /// Waits at most as long as one candidate takes, so a lost or slow helper at most doubles its time.
@@ -359,10 +431,7 @@ impl SharedState {
             self.run_waiting_candidate();
         }
         batch.wait_until(end);
-        let (machine, report) = batch.find_report(remote.index)?;
-        let attempt = Attempt::Completed(Box::new(report.clone()));
-        let is_recorded = self.search.helpers.add_machine(machine);
-        is_recorded.then(|| Ok(TaskOutput::Candidate(attempt, None)).into())
+        self.accept_report(&batch, remote.index)
     }
 
     fn run_waiting_candidate(&self) {

@@ -31,7 +31,7 @@ pub struct CandidateBatch {
 }
 
 impl CandidateBatch {
-    pub(crate) fn new(base: Option<&(SeedPlanKey, Plan)>, candidates: &[Candidate<'_>]) -> Self {
+    pub(crate) fn new(base: Option<(&SeedPlanKey, &Plan)>, candidates: &[Candidate<'_>]) -> Self {
         debug_assert!(candidates.len() <= MAX_BATCH_LENGTH);
         let mut encoder = DifferenceEncoder::new(base.map_or(&[], |(_, plan)| &plan.steps));
         let candidates = candidates

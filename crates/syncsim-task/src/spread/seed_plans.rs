@@ -27,6 +27,15 @@ fn format_plan_hash(plan: &Plan) -> String {
 }
 
 impl SeedPlanKey {
+    /// `plan` is what some build has generated from `scenario` and `seed`.
+    pub fn new(scenario: &Scenario, seed: Seed, plan: &Plan) -> Self {
+        Self {
+            scenario: Box::new(scenario.clone()),
+            seed,
+            plan_hash: format_plan_hash(plan),
+        }
+    }
+
     /// Returns the plan that the build of `executor` generates, with its key.
     pub fn generate_plan(
         executor: &mut Executor,
@@ -34,12 +43,7 @@ impl SeedPlanKey {
         seed: Seed,
     ) -> Result<(Self, Plan), ExecutorError> {
         let plan = executor.resolve_plan(PlanSource::Seed(scenario, seed))?;
-        let key = Self {
-            scenario: Box::new(scenario.clone()),
-            seed,
-            plan_hash: format_plan_hash(&plan),
-        };
-        Ok((key, plan))
+        Ok((Self::new(scenario, seed, &plan), plan))
     }
 
     /// Returns `None` if this machine generates another plan, or hashes it differently.

@@ -125,6 +125,7 @@ impl GateJob<'_> {
         Ok(judge_failure(
             &mut executor,
             &failure,
+            Some(input.result.event_count),
             is_thorough,
             &known_failures,
         )?)

@@ -256,7 +256,7 @@ fn seed_is_shrunk_and_judged_on_the_executors_of_two_builds() {
         let checks = check_saved_failures(&executor, saved_failures).unwrap();
         let known = checks.list_known_failures().unwrap();
         assert_eq!(known.len(), saved_failures.len());
-        let judgement = judge_failure(&mut executor, &failure, true, &known).unwrap();
+        let judgement = judge_failure(&mut executor, &failure, None, true, &known).unwrap();
         let conclusion = judgement.conclusion;
         assert_eq!(
             conclusion.finding == Finding::Regression,
