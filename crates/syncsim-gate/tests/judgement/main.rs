@@ -5,6 +5,7 @@ mod crashes;
 mod extra_plans;
 mod fixed_build;
 mod inputs;
+mod prediction;
 mod samples;
 
 use syncsim_core::contract::{Contract, EditKind};

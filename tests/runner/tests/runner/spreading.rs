@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 
 use syncsim_core::id::Seed;
 use syncsim_core::plan::Plan;
+use syncsim_core::result::Outcome;
 use syncsim_executor::{Executor, PlanSource};
 use syncsim_farm::client::{BoxFuture, FarmClient, Transport, TransportError};
 use syncsim_farm::id::{ClusterId, MachineId, StoreId};
@@ -13,26 +14,40 @@ use syncsim_farm::message::{
     Payload, QueueOwner, QueueStatus, Reply, Request, Response, TaskIndex, TaskRequest,
     TaskResponse,
 };
+use syncsim_gate::KnownFailure;
 use syncsim_generator::scenario::Scenario;
 use syncsim_runner::ContainmentLevel::Full;
-use syncsim_shrink::ShrinkDepth;
+use syncsim_runner::ExecutionLimits;
+use syncsim_runner::failure::Failure;
+use syncsim_shrink::{ShrinkDepth, ShrinkOutcome};
 use syncsim_task::{
     CandidateRunner, Fleet, HelperMachines, InlineBackend, LeasedSearch, RetryOutcome,
     SharedExecutor, TaskOutput, TaskQueue, run_task, shrink_plan,
 };
+use syncsim_triage::{QueueExecutor, judge_failure};
 use tokio::runtime::Runtime;
 
-use crate::fixture::start_executor;
+use crate::fixture::{execute_source, get_source, start_executor};
 
 const BUG_OPTION: &str = "bug=ack_before_sync";
 const HELPER: MachineId = MachineId(7);
 const CANDIDATE_COUNT: usize = 4;
+const SCENARIO_TEXT: &str = "client_count = 3\nedit_count = 2000\nswarm = false\n";
+/// A search races a helper that has had its plan for a second.
+const RACE_DELAY: Duration = Duration::from_millis(1_100);
+/// A spinning engine outlasts `wait_until` with these.
+const LONG_LIMITS: ExecutionLimits = ExecutionLimits {
+    cpu_timeout_millis: 600_000,
+    memory_limit_bytes: 1 << 30,
+    handler_timeout_millis: 600_000,
+};
 
 #[derive(Default)]
 struct LeaderState {
     /// Without one, no task gets an output.
     helper: Option<Executor>,
     outputs: BTreeMap<TaskIndex, Payload>,
+    withholds_outputs: bool,
     input_sizes: Vec<usize>,
     subsearch_result_count: usize,
     released_count: usize,
@@ -64,7 +79,7 @@ impl MockLeader {
             }),
             ..TaskResponse::default()
         };
-        if request.wait_millis > 0 {
+        if request.wait_millis > 0 && !state.withholds_outputs {
             for (index, output) in std::mem::take(&mut state.outputs) {
                 response.outputs.push((index, Ok(output)));
                 response.output_machines.push((index, HELPER));
@@ -111,6 +126,7 @@ struct Fixture {
     executor: SharedExecutor,
     leader: Arc<MockLeader>,
     helpers: HelperMachines,
+    plan: Plan,
     /// Each lacks other steps of the seed's plan, which has thousands.
     candidates: Vec<Plan>,
     runtime: Runtime,
@@ -118,11 +134,10 @@ struct Fixture {
 
 impl Fixture {
     fn start(helper: Option<Executor>) -> Self {
-        let scenario = "client_count = 3\nedit_count = 2000\nswarm = false\n";
         Self::start_for_seed(
             helper,
             BUG_OPTION,
-            Scenario::parse(scenario).unwrap(),
+            Scenario::parse(SCENARIO_TEXT).unwrap(),
             Seed(1),
         )
     }
@@ -165,6 +180,7 @@ impl Fixture {
             leader,
             helpers: search.helpers,
             candidates: (1..=CANDIDATE_COUNT).map(create_candidate).collect(),
+            plan,
             runtime,
         }
     }
@@ -174,6 +190,16 @@ impl Fixture {
         runner.prefetch_plans(&self.candidates);
         self.leader
             .wait_until(|state| state.input_sizes.len() == CANDIDATE_COUNT);
+        runner
+    }
+
+    /// Returns a runner whose first candidate has been with the leader for long enough to be raced.
+    fn start_speculative_candidate(&self) -> CandidateRunner {
+        let mut runner = CandidateRunner::new(&self.queue, LONG_LIMITS);
+        let task = runner.start_speculative_plan(&self.candidates[0], &self.plan);
+        runner.adopt_task(task.unwrap());
+        self.leader.wait_until(|state| state.input_sizes.len() == 1);
+        std::thread::sleep(RACE_DELAY);
         runner
     }
 
@@ -260,4 +286,120 @@ fn helper_derives_the_samples_of_subsearches_and_changes_no_outcome() {
     assert_eq!(shrink_seed(&fixture.queue), expected);
     let leader = &fixture.leader;
     leader.wait_until(|state| state.subsearch_result_count > 0);
+}
+
+#[test]
+fn search_executes_the_whole_plan_of_a_lost_helper() {
+    let fixture = Fixture::start(None);
+    let outcomes = fixture.execute_candidates(&mut fixture.start_speculative_candidate());
+    assert_eq!(outcomes, fixture.list_expected_outcomes());
+    assert_eq!(fixture.helpers.list_machines(), []);
+    fixture.leader.wait_until(|state| state.released_count == 1);
+}
+
+#[test]
+fn output_of_a_helper_ends_the_own_execution_of_a_whole_plan() {
+    let scenario = Scenario::parse(SCENARIO_TEXT).unwrap();
+    // Its engine has the contract of the spinning one, and so the same plans.
+    let start_helper = || start_executor("action=count_cores", Full);
+    let fixture = Fixture::start_for_seed(Some(start_helper()), "action=spin", scenario, Seed(1));
+    fixture.leader.0.lock().unwrap().withholds_outputs = true;
+    let mut runner = fixture.start_speculative_candidate();
+    let plan = fixture.candidates[0].clone();
+    let thread = std::thread::spawn(move || runner.execute_plan(&plan, None));
+    std::thread::sleep(Duration::from_millis(300));
+    fixture.leader.0.lock().unwrap().withholds_outputs = false;
+    wait_until(|| thread.is_finished());
+    let mut runner = CandidateRunner::new(&start_helper().into(), LONG_LIMITS);
+    let expected = runner.execute_plan(&fixture.candidates[0], None);
+    assert_eq!(thread.join().unwrap(), expected);
+    assert_eq!(fixture.helpers.list_machines(), [HELPER]);
+}
+
+#[test]
+fn canceled_whole_plan_frees_its_spare_core_at_any_age() {
+    let backend = InlineBackend::new(start_executor("action=spin", Full).into(), 1);
+    let runner = CandidateRunner::new(&backend.into(), LONG_LIMITS);
+    let plan = runner.queue.resolve_plan(get_source(1)).unwrap();
+    for age_millis in [0, 1, 500] {
+        let task = runner.start_speculative_plan(&plan, &plan).unwrap();
+        assert!(runner.start_speculative_plan(&plan, &plan).is_none());
+        std::thread::sleep(Duration::from_millis(age_millis));
+        drop(task);
+        wait_until(|| runner.queue.count_jobs().idle_count == 2);
+    }
+}
+
+/// Returns the first failure of `scenario`, shrunk.
+fn find_shrunk_failure(scenario: &Scenario) -> Failure {
+    let mut executor = start_executor(BUG_OPTION, Full);
+    let execute_seed = |seed| {
+        let result = execute_source(&mut executor, PlanSource::Seed(scenario, seed));
+        match result.outcome {
+            Outcome::Fail(violation) => Some((seed, *violation, result.trace_hash)),
+            _ => None,
+        }
+    };
+    let (seed, violation, trace_hash) = (0..200).map(Seed).find_map(execute_seed).unwrap();
+    let build = executor.get_build().get_digest();
+    let source = PlanSource::Seed(scenario, seed);
+    let outcome = shrink_plan(
+        &executor.into(),
+        source,
+        Default::default(),
+        ShrinkDepth::Fine,
+    );
+    let Ok(Ok(ShrinkOutcome::Shrunk(shrunk_failure))) = outcome else {
+        panic!("seed {seed} was not shrunk: {outcome:?}");
+    };
+    Failure {
+        seed,
+        build,
+        engine_options: None,
+        scenario: scenario.clone(),
+        violation,
+        trace_hash,
+        shrunk_failure: Some(*shrunk_failure),
+        problem_members: Default::default(),
+    }
+}
+
+#[test]
+fn helper_executes_the_later_plans_of_a_blocked_judgement_and_changes_no_conclusion() {
+    let scenario = Scenario::get_preset("release").unwrap();
+    let failure = &find_shrunk_failure(&scenario);
+    let shrunk_failure = failure.shrunk_failure.clone().unwrap();
+    let known_failures = [KnownFailure {
+        signatures: [shrunk_failure.get_signature()].into(),
+        failure: shrunk_failure,
+        seed_key: failure.into(),
+        is_from_current_build: true,
+    }];
+    let create_executor = |current: TaskQueue, baseline: TaskQueue| {
+        let description = current.describe_engine().unwrap();
+        let baseline = Some((baseline, description.clone()));
+        QueueExecutor::new(Default::default(), (current, description), baseline, None)
+    };
+    let judge_sample =
+        |mut executor| judge_failure(&mut executor, failure, None, true, &known_failures).unwrap();
+    let start_queue = || TaskQueue::from(start_executor(BUG_OPTION, Full));
+    let expected = judge_sample(create_executor(start_queue(), start_queue()));
+
+    let helper = Some(start_executor(BUG_OPTION, Full));
+    let fixture = Fixture::start_for_seed(helper, BUG_OPTION, scenario, failure.seed);
+    let baseline = SharedExecutor::from(start_executor(BUG_OPTION, Full));
+    let baseline_queue = InlineBackend::new(baseline.clone(), 0).into();
+    let executor = create_executor(fixture.queue.clone(), baseline_queue);
+    let judgement = std::thread::scope(|scope| {
+        // The judgement's first execution waits for this lock, as for a long plan.
+        let guard = baseline.lock_executor();
+        let thread = scope.spawn(|| judge_sample(executor));
+        // These are two extra plans and at least one remainder.
+        fixture.leader.wait_until(|state| state.released_count >= 3);
+        assert_eq!(fixture.helpers.list_machines(), []);
+        drop(guard);
+        thread.join().unwrap()
+    });
+    assert_eq!(judgement, expected);
+    assert_eq!(fixture.helpers.list_machines(), [HELPER]);
 }
