@@ -26,7 +26,7 @@ another half of its share, for its expedited leases. Its rank does not count tho
 | Option | Verdict |
 | --- | --- |
 | Give a short campaign the slots that it needs to end in a minute | Not built. A team that always has one would hold three shares, and its own night would starve. |
-| The same, with a credit for each team that refills | Not built. It needs state that a new leader lacks. |
+| The same, with a credit for each team that refills | Rejected at first, because a new leader lacks its state. Built later, for [bursts](#bursts). |
 | A bounded number of uncounted leases | Built. One team holds at most 1.5 shares. If all teams have endless pull requests, each night keeps a quarter of its share (calculated). |
 
 Three alternating runs on a quiet machine of 32 cores, with `--time-scale 5 --duration 12m`. Each draws 40 steady pull requests and a burst of 30 anew, so p99 is the slowest one. The scale also makes
@@ -40,7 +40,31 @@ the election after the leader's death count fivefold. The second column includes
 | Burst with the leader killed: p95 | 328, 538, 461 | 197, 384, 374 |
 | Burst: p99 | 339, 770, 661 | 239, 412, 441 |
 
-So the steady load meets the target, and the burst misses p95 in two of three runs. A sixth of a burst belongs to the busiest team, whose pull requests share 40 slots at half speed.
+So the steady load met the target, and the burst missed p95 in two of three runs.
+
+## Bursts
+
+**The limit.** A burst of 30 has 6.5 core-hours on average, which are 12 s of the fleet. A pull request needs 15 s for its build, one execution and two rounds of its gate: at most 60 s, or 105 s in shared slots.
+But a sixth of a burst belongs to the busiest team, which had 40 slots. Its 8,000 core-seconds in one burst of four need 200 s on them, and 400 s in shared ones.
+
+`scheduler/tests/pull_requests.rs` runs the burst against the real scheduler in virtual time, with a model of the workers that has no prefetching and no commits. There, p95 followed the work of that
+team: 161 to 259 s in the nine bursts in which it had under 4,800 core-seconds, and 315 to 369 s in the three in which it had over 7,000.
+
+A token bucket now keeps the mean of a team's borrowed leases at the same limit, and lets it expedite on a sixteenth of the fleet for two minutes. A new leader starts with full buckets, which gives a team at
+most one more burst for each election. With up to eight teams half a share is already that much, and nothing changes. The table has the bursts of the random seeds 4 to 11, with each row's changes from the one that it names.
+
+| Row | Rule | Complete: p95; the slowest | The latest first result | Builds prepared |
+| --- | --- | --- | --- | --- |
+| 1 | A hundredth of the fleet | 167-369 s; 380 s | 64 s | 3,230 |
+| 2 | 1, with the bucket | 132-172 s; 186 s | 56 s | 2,837 |
+| **3** | **2, and builds are offered until their campaigns fill those slots** | **121-160 s; 172 s** | **40 s** | **2,840** |
+| 4 | 3, and one build gets holders for all those slots | 108-160 s; 183 s | 52 s | 4,593 |
+| 5 | 3, and one build gets a holder for each 30 s of its work | 119-154 s; 186 s | 40 s | 3,195 |
+| 6 | 5, with a tenth of the fleet | 114-139 s; 160 s | 46 s | 3,153 |
+
+Rows 4 to 6 gain little for more downloads, or for more of the other teams' slots. What is left is a build, the half speed of shared slots, and the gate's two rounds.
+
+**Wrong guess.** We suspected the leader's death. It does cost an election, and makes a seed's executions serial, but the bucket alone was enough.
 
 ## Full memory
 

@@ -129,7 +129,12 @@ impl Scheduler {
             let heads = list_heads()
                 .take(window_size)
                 .chain(later_heads.take(window_size));
-            let mut task_count = 0;
+            let fair_count = self.count_fair_jobs();
+            let max_job_count = match lane {
+                Lane::Oldest => fair_count,
+                _ => fair_count.max(standing.count_expedited_jobs()),
+            };
+            let mut job_count = 0;
             for head in heads {
                 let key = &self.campaigns[&head.campaign].build_key;
                 let rejected_at = self.find_rejection_time(worker, key);
@@ -154,8 +159,9 @@ impl Scheduler {
                 if rejected_at.is_some() {
                     continue;
                 }
-                task_count += group.unleased_task_count + group.lease_count;
-                let is_share_full = task_count >= self.count_fair_jobs();
+                // `needs_holder` gives one build the holders for at most a fair share.
+                job_count += fair_count.min(group.unleased_task_count + group.lease_count);
+                let is_share_full = job_count >= max_job_count;
                 if is_offered || (is_share_full && matches!(demand, Demand::Needed { .. })) {
                     break;
                 }

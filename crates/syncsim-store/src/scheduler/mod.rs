@@ -8,7 +8,7 @@
 //! | `state`, `event`, `exchange`, `timeouts`, `status` | The state machine's inputs and outputs |
 //! | `campaign`, `task_table`, `lease`, `work_kind` | Which tasks are left, and who has them |
 //! | `triage`, `campaign_triage`, `gate`, `gate_builds` | When failures are shrunk and judged, and on which workers |
-//! | `campaign_table`, `backlog`, `ranking` | Which campaign gets a job slot |
+//! | `campaign_table`, `backlog`, `ranking`, `borrowing` | Which campaign gets a job slot |
 //! | `fleet`, `worker`, `reconciliation`, `machine_health` | What the workers hold and may run |
 //! | `assignment`, `preemption`, `shared_slots`, `displacement` | Leases for each kind of job slot |
 //! | `build_offers`, `build_holders` | Which workers prepare a build |
@@ -20,6 +20,7 @@
 
 mod assignment;
 mod backlog;
+mod borrowing;
 mod build_holders;
 mod build_offers;
 mod campaign;

@@ -13,8 +13,7 @@
 //!
 //! For an expedited lease, a team counts as holding twice its expedited ones. So they get their half
 //! at once, and the oldest campaign gives it back as its leases end (journal/pull-request-latency.md).
-//! Where many teams share a fleet, half of a share is few slots. So a team also *borrows* some for
-//! its expedited leases, which its rank does not count.
+//! A team also *borrows* slots for its expedited leases, which its rank does not count (`borrowing`).
 
 use std::cmp::Ordering;
 use std::ops::Bound;
@@ -36,9 +35,6 @@ use super::worker::Worker;
 /// How many campaigns that a worker cannot run are skipped in one lane, and how many campaigns
 /// without a task for it are tried for one slot.
 pub(super) const MAX_SKIPPED_CAMPAIGN_COUNT: usize = 128;
-
-/// A team borrows at most one in this many of the fleet's job slots, and half of its share.
-const JOB_COUNT_PER_BORROWED_LEASE: u64 = 100;
 
 /// The fields are in the order of their precedence.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -74,9 +70,15 @@ pub(super) struct TeamStanding {
     /// The team may expedite this many leases, however few `oldest` has. Beside long executions of
     /// other teams, that can stay far below its share for many minutes.
     min_expedited_count: u64,
+    max_borrowed_count: u64,
 }
 
 impl TeamStanding {
+    /// Returns how many expedited leases the team can hold while all teams have work.
+    pub fn count_expedited_jobs(&self) -> u64 {
+        self.min_expedited_count + self.max_borrowed_count
+    }
+
     /// Returns the oldest campaign, if the team may get another expedited lease.
     fn find_expediting_campaign(&self) -> Option<OldestCampaign> {
         self.oldest.filter(|oldest| {
@@ -317,16 +319,16 @@ impl Scheduler {
                 remaining_work: campaign.estimate_remaining_work(now),
             }
         });
-        let half_share = self.count_fair_jobs() / 2;
+        let limits = self.get_borrowing_limits();
+        let max_borrowed_count = limits.get_max_count(&self.team_usages[name]);
         if let Some(oldest) = oldest {
-            let max_borrowed_count =
-                half_share.min(self.fleet.job_count / JOB_COUNT_PER_BORROWED_LEASE);
             rank.lease_count -= max_borrowed_count.min(rank.lease_count - oldest.lease_count);
         }
         TeamStanding {
             rank,
             oldest,
-            min_expedited_count: half_share,
+            min_expedited_count: self.count_fair_jobs() / 2,
+            max_borrowed_count,
         }
     }
 }

@@ -63,6 +63,8 @@ pub(super) struct TeamUsage {
     pub first_campaign: CampaignId,
     /// The expected duration of the team's recent leases. It decays with each tick.
     pub recent_usage: Duration,
+    /// The job slot time that the team has borrowed beyond the sustained rate.
+    pub burst_time: Duration,
     /// The scheduler's `grant_count` after the team's latest lease.
     pub last_grant_number: u64,
 }
@@ -302,6 +304,7 @@ impl Scheduler {
             campaigns: BTreeSet::new(),
             first_campaign: id,
             recent_usage: Duration::ZERO,
+            burst_time: Duration::ZERO,
             last_grant_number: 0,
         });
         usage.campaigns.insert(id);

@@ -17,8 +17,8 @@ impl Scheduler {
     /// Returns the failed attempts of the workers that were lost while they ran a task alone.
     pub(super) fn advance_time(&mut self, now: Instant) -> Vec<RecordBatch> {
         let was_stalled = now > self.last_tick_at + MAX_TICK_GAP;
-        self.losses
-            .add_uptime(self.fleet.workers.len(), now - self.last_tick_at);
+        let elapsed = now - self.last_tick_at;
+        self.losses.add_uptime(self.fleet.workers.len(), elapsed);
         self.last_tick_at = now;
         self.has_ticked = true;
         for team in self.team_usages.values_mut() {
@@ -51,6 +51,7 @@ impl Scheduler {
         self.allow_concurrent_executions(now);
         self.hedge_stragglers(now);
         self.campaigns.update_backlog(now);
+        self.charge_borrowed_leases(elapsed);
         attempts
     }
 }

@@ -123,7 +123,7 @@ impl Fixture {
     pub fn add_queue(&mut self, campaign: CampaignId) -> CampaignId {
         let mut definition = self.definitions[&campaign].clone();
         definition.spec = CampaignSpec::for_queue(BuildKey::from(&definition.spec));
-        let queue = CampaignId::from_queue_digest(Digest([0; 32]));
+        let queue = CampaignId::from_queue_digest(Digest([campaign.0 as u8; 32]));
         self.apply_event(SchedulerEvent::CampaignAdded {
             campaign: queue,
             definition: definition.into(),

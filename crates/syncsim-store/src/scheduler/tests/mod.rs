@@ -8,6 +8,7 @@ mod machines;
 mod memory;
 mod policy;
 mod priority;
+mod pull_requests;
 mod red_night;
 mod rejections;
 mod scale;

@@ -103,6 +103,43 @@ fn short_campaign_borrows_a_hundredth_of_the_fleet_beyond_half_of_its_teams_shar
     assert_eq!(counts, [100, 200, 104]);
 }
 
+#[test]
+fn team_borrows_a_sixteenth_of_the_fleet_for_two_minutes_and_again_after_a_pause() {
+    let mut fixture = Fixture::new();
+    let add_night = |index| fixture.add_campaign(&format!("team-{index}"), "build", MANY_SEEDS);
+    let mut campaigns = Vec::from_iter((0..50).map(add_night));
+    let seeds = SeedRange {
+        count: 10_000,
+        ..FEW_SEEDS
+    };
+    let short = fixture.add_campaign("team-0", "build", seeds);
+    campaigns.push(short);
+    let timing = Timing {
+        execution_count: 1,
+        wall_micros: 5_000_000,
+    };
+    let mut worker = WorkerState {
+        job_count: 400,
+        timings: campaigns.iter().map(|&id| (id, timing)).collect(),
+        ..create_worker(1)
+    };
+    let mut lease_all_slots = |fixture: &mut Fixture, second_count| {
+        worker.leases.clear();
+        let count = count_leases(&fixture.take_leases(&mut worker), short);
+        run_seconds(fixture, &mut worker, second_count);
+        count
+    };
+    // A share is 8 slots. Half of it and a hundredth of the fleet are 4 each.
+    let counts = [110, 20, 100, 1].map(|seconds| lease_all_slots(&mut fixture, seconds));
+    assert_eq!(counts, [25, 25, 8, 8]);
+    fixture.apply_event(SchedulerEvent::CampaignRemoved { campaign: short });
+    run_seconds(&mut fixture, &mut worker, 10);
+    let next = fixture.add_campaign("team-0", "build", seeds);
+    worker.leases.clear();
+    worker.timings.push((next, timing));
+    assert_eq!(count_leases(&fixture.take_leases(&mut worker), next), 25);
+}
+
 /// Returns a worker whose 4 slots have executions of 10 minutes, and their campaign.
 fn fill_worker(fixture: &mut Fixture) -> (WorkerState, CampaignId) {
     let night = fixture.add_campaign("notes", "night", MANY_SEEDS);
