@@ -67,4 +67,4 @@ the mean extra plan from 21 to 16 s (calculated). Its effect on finding masked b
 **Projection to 50,000 seeds on 1,000 workers (calculated).** The second night's 88 core-hours become 53 minutes, and the first night's 115 become 69, against the target's 90. Chains that start with the night would end within that. But the longest of
 50,000 seeds is longer than these, and a late sample still adds its whole chain.
 
-**Wrong guesses.** We expected the longest seed's verdict to set the end, and shrinks to be the costly part of triage. A shrink cost 0.3 W. The time left was useless in the tail, where it grew with the elapsed time.
+**Wrong guesses.** We expected the longest seed's verdict to set the end, and shrinks to be the costly part of triage. A shrink cost 0.3 W. The time left was useless in the tail, where it grew with the elapsed time. [It now follows each seed's chain](time-left.md).

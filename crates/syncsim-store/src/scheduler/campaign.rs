@@ -24,6 +24,7 @@ use super::memory_model::MemoryModel;
 use super::pace::CampaignPace;
 use super::plan_sizes::PlanSizes;
 use super::seed_costs::SeedCosts;
+use super::seed_times::SeedTimes;
 use super::task_table::{Exclusion, Requester, TaskClass, TaskRun, TaskState, TaskTable};
 use super::triage::{TaskSource, Triage};
 use super::untouched_seeds::UntouchedSeeds;
@@ -52,6 +53,7 @@ pub(super) struct Campaign {
     /// Unlike `timing`, they do not set the size of leases.
     pub lease_timings: BTreeMap<TaskKind, Timing>,
     pub pace: CampaignPace,
+    pub seed_times: SeedTimes,
     pub first_leased_at: Option<Instant>,
     /// Since when it has had unleased tasks, while it has any.
     pub waiting_since: Instant,
@@ -96,6 +98,7 @@ impl Campaign {
             timing: Timing::default(),
             lease_timings: Default::default(),
             pace: CampaignPace::default(),
+            seed_times: SeedTimes::default(),
             waiting_since: now,
             first_leased_at: None,
             memory_model: MemoryModel::default(),
@@ -263,6 +266,7 @@ impl Campaign {
     pub fn decide_seeds(&mut self, seeds: SeedRange) {
         let indexes = self.get_indexes(seeds);
         self.is_resumed |= !self.remove_untouched(indexes.clone()).is_empty();
+        self.seed_times.remove_passes(indexes.clone());
         self.executions.remove_tasks(indexes);
     }
 
@@ -417,6 +421,7 @@ impl Campaign {
     }
 
     pub fn observe_results(&mut self, batch: &RecordBatch) {
+        self.record_execution_time(batch);
         if let Some(costs) = &mut self.costs {
             costs.observe_results(batch, self.definition.spec.seeds.first, &self.untouched);
         }

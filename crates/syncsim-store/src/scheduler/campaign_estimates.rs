@@ -117,10 +117,15 @@ impl Campaign {
         let pending_count = spec.seeds.count - decided_count;
         let failure_count = self.triage.failure_count;
         let expected_count = (failure_count * pending_count).checked_div(decided_count);
-        let allowed_count = spec.max_shrink_count.unwrap_or(u64::MAX);
         expected_count
             .unwrap_or(0)
-            .min(allowed_count.saturating_sub(failure_count))
+            .min(self.count_allowed_failures())
+    }
+
+    /// Returns how many further failures get triage.
+    pub fn count_allowed_failures(&self) -> u64 {
+        let max_count = self.definition.spec.max_shrink_count.unwrap_or(u64::MAX);
+        max_count.saturating_sub(self.triage.failure_count)
     }
 
     /// Returns the judgements of `gate` that wait for a verdict, a shrink or the file check.
@@ -132,28 +137,45 @@ impl Campaign {
         waiting_count + self.count_future_failures()
     }
 
-    /// Returns each kind of triage with its number of tasks without a lease, present and expected.
-    fn list_unleased_triage(&self) -> impl Iterator<Item = (TaskKind, u64)> {
+    /// Returns the probability that a pending seed fails and gets triage.
+    pub fn estimate_failure_probability(&self) -> f64 {
+        let probability = self.triage.failure_count as f64 / self.count_decided_seeds() as f64;
+        if self.count_allowed_failures() == 0 || probability.is_nan() {
+            return 0.0;
+        }
+        probability.min(1.0)
+    }
+
+    /// Returns the slot time of the triage that is not pending and follows no pending shrink: that of
+    /// the failures to come, and the judgements that wait for a file check.
+    pub fn estimate_future_triage(&self) -> Duration {
+        let shrink_count = self.triage.count_tasks(TaskKind::Shrink);
+        let count_judgements = |&gate: &GateIndex| {
+            let count = self.count_future_judgements(gate);
+            (TaskKind::Judge(gate), count.saturating_sub(shrink_count))
+        };
+        let judgements = self.triage.gates.keys().map(count_judgements);
+        self.sum_mean_durations(
+            judgements.chain([(TaskKind::Shrink, self.count_future_failures())]),
+        )
+    }
+
+    /// Returns the slot time of all triage without a lease, without a visit of any task.
+    pub fn estimate_unleased_triage(&self) -> Duration {
+        let shrink_count = self.triage.count_tasks(TaskKind::Shrink);
         let tables = self.triage.tables.iter();
         let gates = self.triage.gates.keys();
-        tables
+        let counts = tables
             .map(|(&kind, table)| (kind, table.count_queued()))
-            .chain([(TaskKind::Shrink, self.count_future_failures())])
-            .chain(gates.map(|&gate| (TaskKind::Judge(gate), self.count_future_judgements(gate))))
-            .filter(|&(_, count)| count > 0)
+            .chain(gates.map(|&gate| (TaskKind::Judge(gate), shrink_count)));
+        self.sum_mean_durations(counts)
+            .saturating_add(self.estimate_future_triage())
     }
 
-    pub fn estimate_unleased_triage(&self) -> Duration {
-        self.list_unleased_triage()
+    fn sum_mean_durations(&self, task_counts: impl Iterator<Item = (TaskKind, u64)>) -> Duration {
+        task_counts
             .map(|(kind, count)| multiply_duration(self.estimate_mean_duration(kind), count))
             .fold(Duration::ZERO, Duration::saturating_add)
-    }
-
-    /// Returns the mean duration of the longest kind of triage that has yet to start a task.
-    pub fn estimate_longest_triage(&self) -> Duration {
-        let kinds = self.list_unleased_triage().map(|(kind, _)| kind);
-        let durations = kinds.map(|kind| self.estimate_mean_duration(kind));
-        durations.max().unwrap_or_default()
     }
 
     /// Returns the expected wall time of one execution of each seed at `indexes`.

@@ -127,7 +127,9 @@ impl ActiveLease {
     pub fn release(self, campaign: &mut Campaign, now: Instant) {
         // Workers report the times of executions themselves. Any other lease has one task.
         if !matches!(self.lease.task, Task::Execute { .. }) && !self.is_needed(campaign) {
-            let timing = campaign.lease_timings.entry(self.lease.task.get_kind());
+            let kind = self.lease.task.get_kind();
+            campaign.record_triage_time(kind, self.indexes.start, self.get_age(now));
+            let timing = campaign.lease_timings.entry(kind);
             timing.or_default().add(Timing {
                 execution_count: 1,
                 wall_micros: self.get_age(now).as_micros() as u64,

@@ -16,7 +16,7 @@
 //! | `plan_sizes`, `cost_model`, `seed_costs`, `inherited_seeds` | Which seeds are long |
 //! | `memory_model`, `memory_placement`, `large_tasks` | Which workers have the memory for a task |
 //! | `open_range` | How many seeds a campaign with a duration gets |
-//! | `campaign_estimates`, `pace`, `hedging`, `time_left` | When tasks will end |
+//! | `campaign_estimates`, `seed_times`, `duration_fit`, `pace`, `hedging`, `time_left` | When tasks will end |
 
 mod assignment;
 mod backlog;
@@ -31,6 +31,7 @@ mod campaign_triage;
 mod confinement;
 mod cost_model;
 mod displacement;
+mod duration_fit;
 mod event;
 mod exchange;
 mod expiry;
@@ -54,6 +55,7 @@ mod ranking;
 mod reconciliation;
 mod saved_leases;
 mod seed_costs;
+mod seed_times;
 mod shared_slots;
 mod slot;
 mod speculation;

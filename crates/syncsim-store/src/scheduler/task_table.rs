@@ -308,6 +308,10 @@ impl TaskTable {
         self.tasks.get(&index)
     }
 
+    pub fn list_tasks(&self) -> impl Iterator<Item = (u64, &TaskState)> {
+        self.tasks.iter().map(|(&index, task)| (index, task))
+    }
+
     pub fn get_first_index(&self) -> Option<u64> {
         self.tasks.keys().next().copied()
     }

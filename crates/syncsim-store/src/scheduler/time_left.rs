@@ -1,5 +1,11 @@
 //! Estimates the work that is left, and the time that a campaign needs for it.
+//!
+//! That time is the campaign's work over its job slots, or its longest *chain* if that is more: one
+//! seed's executions, shrink and judgement follow one another however many slots are idle
+//! (journal/time-left.md).
 
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use syncsim_farm::id::CampaignId;
@@ -8,14 +14,14 @@ use tokio::time::Instant;
 
 use super::campaign::Campaign;
 use super::lease::ActiveLease;
+use super::pace::convert_seconds;
 use super::state::Scheduler;
 use super::worker::Worker;
 
-/// A task that has outlasted its prediction is presumed to need this part of its age more.
-const OVERDUE_AGE_DIVISOR: u32 = 2;
-
 /// A lease that has run for this many times its prediction is presumed to be on a slow machine.
 const STRAGGLER_FACTOR: u32 = 4;
+/// An estimate visits this many tasks of each kind. Those of a larger table are a sample of it.
+const MAX_VISITED_TASK_COUNT: usize = 4096;
 
 /// Returns the time that the lease still needs, and whether its job slot works at the usual pace.
 fn estimate_lease_time(
@@ -27,10 +33,8 @@ fn estimate_lease_time(
     let (_, indexes) = active.get_tasks();
     let kind = active.lease.task.get_kind();
     let mean = campaign.estimate_mean_duration(kind);
-    let prediction = campaign
-        .predict_duration(indexes)
-        .filter(|_| kind == TaskKind::Execute);
-    let expected = prediction.unwrap_or(mean);
+    let mut prediction = campaign.predict_task(kind, indexes);
+    let expected = prediction.duration;
     let age = active.get_age(now);
     // Another machine repeats such a lease, if it would delay the end.
     if active.may_hedge()
@@ -42,11 +46,70 @@ fn estimate_lease_time(
     {
         return (expected, false);
     }
-    let expected = worker.pace.scale_duration(expected);
-    (
-        expected.saturating_sub(age).max(age / OVERDUE_AGE_DIVISOR),
-        true,
-    )
+    prediction.duration = worker.pace.scale_duration(expected);
+    (prediction.estimate_remainder(age), true)
+}
+
+/// Returns the duration of the triage that follows a task of `kind`, if the seed at `index` fails.
+/// A thorough judgement counts only once it is pending, because few seeds get one.
+fn predict_later_triage(campaign: &Campaign, kind: TaskKind, index: u64) -> Duration {
+    let predict_duration = |kind| campaign.predict_task(kind, index..index + 1).duration;
+    let gates = campaign.triage.gates.keys();
+    let judgement_times = gates.map(|&gate| predict_duration(TaskKind::Judge(gate)));
+    match kind {
+        TaskKind::Execute => {
+            predict_duration(TaskKind::Shrink) + judgement_times.max().unwrap_or_default()
+        }
+        TaskKind::Shrink => judgement_times.max().unwrap_or_default(),
+        _ => Duration::ZERO,
+    }
+}
+
+/// The times at which the chains of a campaign's started seeds end.
+#[derive(Default)]
+struct Chains {
+    /// The latest end that needs no further failure.
+    certain_time: Duration,
+    /// By index, the end of each seed without a verdict if it fails.
+    failure_times: BTreeMap<u64, Duration>,
+}
+
+impl Chains {
+    /// Adds the chain of the seed at `index`, whose task of `kind` ends after `time`.
+    fn add_task(&mut self, campaign: &Campaign, kind: TaskKind, index: u64, time: Duration) {
+        let failure_time = time.saturating_add(predict_later_triage(campaign, kind, index));
+        let has_failed = match kind {
+            TaskKind::Execute => campaign.seed_times.has_failed(index),
+            _ => Some(true),
+        };
+        self.certain_time = self.certain_time.max(time);
+        match has_failed {
+            Some(true) if kind != TaskKind::Execute || campaign.count_allowed_failures() > 0 => {
+                self.certain_time = self.certain_time.max(failure_time);
+            }
+            Some(_) => {}
+            None => {
+                let latest_time = self.failure_times.entry(index).or_default();
+                *latest_time = failure_time.max(*latest_time);
+            }
+        }
+    }
+
+    /// Returns the expected end of the last chain, if each seed without a verdict fails
+    /// independently with `failure_probability`.
+    fn estimate_end(self, failure_probability: f64) -> Duration {
+        let mut times = Vec::from_iter(self.failure_times.into_values());
+        times.retain(|&time| time > self.certain_time);
+        times.sort_unstable_by_key(|&time| Reverse(time));
+        let mut seconds = 0.0;
+        // The probability that all longer seeds pass.
+        let mut pass_probability = 1.0;
+        for time in times {
+            seconds += pass_probability * failure_probability * time.as_secs_f64();
+            pass_probability *= 1.0 - failure_probability;
+        }
+        convert_seconds(seconds + pass_probability * self.certain_time.as_secs_f64())
+    }
 }
 
 impl Scheduler {
@@ -74,11 +137,11 @@ impl Scheduler {
     pub(super) fn estimate_time_left(&self, id: CampaignId, now: Instant) -> Option<Duration> {
         let campaign = self.campaigns.get(&id)?;
         let holders = self.fleet.builds.get(&campaign.build_key)?;
-        let triage_work = campaign.estimate_unleased_triage();
-        let mut work = campaign
-            .estimate_unleased_work()
-            .saturating_add(triage_work);
-        let mut longest = Duration::ZERO;
+        if !campaign.is_measured() || campaign.lease_count == 0 {
+            return None;
+        }
+        let mut chains = Chains::default();
+        let mut work = estimate_unleased_tasks(campaign, &mut chains);
         let mut slot_count = 0;
         for worker in holders
             .list_workers()
@@ -91,14 +154,40 @@ impl Scheduler {
                 let (time, is_productive) = estimate_lease_time(active, worker, campaign, now);
                 productive_count += u32::from(is_productive);
                 work = work.saturating_add(time);
-                longest = longest.max(time);
+                let kind = active.lease.task.get_kind();
+                let (_, indexes) = active.get_tasks();
+                chains.add_task(campaign, kind, indexes.start, time);
             }
             // Prefetched leases have no slot of their own.
             slot_count += worker.state.job_count.min(productive_count);
         }
-        longest = longest.max(campaign.estimate_longest_triage());
-        longest = longest.max(campaign.get_remaining_duration(now));
-        let time = (work / slot_count.max(1)).max(longest);
-        (campaign.is_measured() && campaign.lease_count > 0).then_some(time)
+        let chain_time = chains.estimate_end(campaign.estimate_failure_probability());
+        let time = (work / slot_count.max(1)).max(chain_time);
+        Some(time.max(campaign.get_remaining_duration(now)))
     }
+}
+
+/// Adds the started seeds without a lease to `chains`. Returns the job slot time of all tasks
+/// without a lease, present and expected.
+fn estimate_unleased_tasks(campaign: &Campaign, chains: &mut Chains) -> Duration {
+    let mut work = campaign.estimate_unleased_work();
+    let tables = campaign.triage.tables.iter();
+    let tables = tables.map(|(&kind, table)| (kind, table));
+    for (kind, table) in tables.chain([(TaskKind::Execute, &campaign.executions)]) {
+        let mut seconds = 0.0;
+        for (index, task) in table.list_tasks().take(MAX_VISITED_TASK_COUNT) {
+            let mut time = Duration::ZERO;
+            if task.claim_count < task.missing_count.into() {
+                time = campaign.predict_task(kind, index..index + 1).duration;
+                chains.add_task(campaign, kind, index, time);
+            }
+            // The longest seeds go first, so the mean of the ended tasks would overstate the rest.
+            if kind != TaskKind::Execute {
+                seconds += (time + predict_later_triage(campaign, kind, index)).as_secs_f64();
+            }
+        }
+        let sample_ratio = table.count_tasks() as f64 / MAX_VISITED_TASK_COUNT as f64;
+        work = work.saturating_add(convert_seconds(seconds * sample_ratio.max(1.0)));
+    }
+    work.saturating_add(campaign.estimate_future_triage())
 }

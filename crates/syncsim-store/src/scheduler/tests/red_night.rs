@@ -4,13 +4,14 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use syncsim_core::id::Seed;
+use syncsim_core::result::{Oracle, Outcome, Violation};
 use syncsim_farm::id::{CampaignId, GateIndex, LeaseId};
 use syncsim_farm::message::{Lease, WorkerState};
 use syncsim_farm::record::TaskKind;
 use tokio::time::Instant;
 
 use super::fixture::{Fixture, create_worker};
-use super::tail::{add_release_campaign, compute_durations, report_cpu_time};
+use super::tail::{add_release_campaign, compute_durations, report_result};
 use crate::scheduler::SchedulerEvent;
 
 const STEP: Duration = Duration::from_millis(500);
@@ -27,6 +28,8 @@ struct NightReport {
     early_shares: [f64; 3],
     /// The predicted time left after a quarter of `total_time`, divided by the true one.
     time_left_ratio: f64,
+    /// The part of the steps after the first tenth in which that ratio is within a factor of 2.
+    close_estimate_share: f64,
     /// The time of the thorough judgements of seeds that lower ones have displaced from the sample.
     wasted_time: f64,
 }
@@ -38,12 +41,18 @@ struct Night {
     /// In the order of `early_shares`.
     failure_counts: [u64; 3],
     sample_count: usize,
+    triage_noise: f64,
     /// The lowest judged seeds of each key, each with whether its thorough judgement has ended.
     samples: [BTreeMap<Seed, bool>; SAMPLE_KEY_COUNT as usize],
 }
 
 fn is_failing(seed: Seed) -> bool {
     seed.0.is_multiple_of(3)
+}
+
+/// Returns a factor between the inverse of `max_factor` and `max_factor`.
+fn draw_factor(max_factor: f64, random_seed: u64) -> f64 {
+    max_factor.powf(2.0 * fastrand::Rng::with_seed(random_seed).f64() - 1.0)
 }
 
 impl Night {
@@ -53,7 +62,11 @@ impl Night {
             THOROUGH => 20,
             _ => 1,
         };
-        self.durations[seed.0 as usize] * factor
+        let noise = match kind {
+            TaskKind::Execute => 1.0,
+            _ => draw_factor(self.triage_noise, seed.0 << 8 | u64::from(factor)),
+        };
+        self.durations[seed.0 as usize].mul_f64(noise) * factor
     }
 
     /// Ends the first task of the worker's lease, and sends the events that the store would.
@@ -63,7 +76,12 @@ impl Night {
         let fixture = &mut self.fixture;
         if kind == TaskKind::Execute {
             fixture.execution_duration = duration;
-            report_cpu_time(fixture, worker, duration);
+            let outcome = if is_failing(seed) {
+                Outcome::Fail(Violation::new(Oracle::Model, "kind", ""))
+            } else {
+                Outcome::Pass
+            };
+            report_result(fixture, worker, duration, outcome);
             fixture.save_results(worker, 1);
             if is_failing(seed) && fixture.results[&(campaign, seed)].len() == 2 {
                 fixture.add_failure(campaign, seed.0, "kind");
@@ -111,6 +129,22 @@ impl Night {
 }
 
 fn run_night(worker_count: u64, seed_count: u64, sample_count: usize) -> NightReport {
+    run_noisy_night(
+        worker_count,
+        compute_durations(seed_count),
+        sample_count,
+        1.0,
+    )
+}
+
+/// Each task of triage deviates from its seed's duration by a factor of up to `triage_noise`.
+fn run_noisy_night(
+    worker_count: u64,
+    durations: Vec<Duration>,
+    sample_count: usize,
+    triage_noise: f64,
+) -> NightReport {
+    let seed_count = durations.len() as u64;
     let mut fixture = Fixture::new();
     let campaign = add_release_campaign(&mut fixture, seed_count);
     fixture.add_gate(campaign, GATE, &["baseline"]);
@@ -118,7 +152,8 @@ fn run_night(worker_count: u64, seed_count: u64, sample_count: usize) -> NightRe
     let mut night = Night {
         fixture,
         campaign,
-        durations: compute_durations(seed_count),
+        durations,
+        triage_noise,
         failure_counts: [0; 3],
         sample_count,
         samples: Default::default(),
@@ -166,7 +201,15 @@ fn run_night(worker_count: u64, seed_count: u64, sample_count: usize) -> NightRe
     let limit = (work + sample_work) / worker_count as u32;
     let total_time = night.fixture.now - start;
     let (counts, time_left) = steps[steps.len() / 4];
+    let indexes = steps.len() / 10..steps.len();
+    let is_close = |&index: &usize| {
+        let expected = total_time - STEP * index as u32;
+        let time_left = steps[index].1.unwrap_or_default();
+        (0.5..=2.0).contains(&time_left.div_duration_f64(expected))
+    };
     NightReport {
+        close_estimate_share: indexes.clone().filter(is_close).count() as f64
+            / indexes.len() as f64,
         verdict_time: verdict_time.div_duration_f64(limit),
         total_time: total_time.div_duration_f64(limit),
         early_shares: counts.map(|count| count as f64 / failure_count as f64),
@@ -221,4 +264,19 @@ fn triage_that_is_left_after_the_last_seed_starts_with_the_longest_seeds() {
     let predict_cost = |lease: &Lease| costs.predict_cost(lease.seeds.first.0).unwrap();
     // The first three failures of the symptom are urgent.
     assert!(leases[3..].iter().rev().map(predict_cost).is_sorted());
+}
+
+#[test]
+fn time_left_follows_the_chains_of_long_seeds_in_the_tail() {
+    // The plans' sizes explain the durations only within a factor of 2.
+    let add_noise = |(index, duration): (u64, Duration)| duration.mul_f64(draw_factor(2.0, !index));
+    let durations = Vec::from_iter((0..).zip(compute_durations(1_000)).map(add_noise));
+    for (triage_noise, min_share) in [(1.0, 0.9), (2.0, 0.6)] {
+        let report = run_noisy_night(100, durations.clone(), 0, triage_noise);
+        assert!(
+            report.total_time >= 2.0,
+            "the night has no tail: {report:?}"
+        );
+        assert!(report.close_estimate_share >= min_share, "{report:?}");
+    }
 }

@@ -37,10 +37,22 @@ fn create_machines(fast_count: u64, slow_count: u64) -> Vec<Machine> {
 }
 
 pub fn report_cpu_time(fixture: &mut Fixture, worker: &WorkerState, cpu_time: Duration) {
+    report_result(fixture, worker, cpu_time, Outcome::Pass);
+}
+
+pub fn report_result(
+    fixture: &mut Fixture,
+    worker: &WorkerState,
+    cpu_time: Duration,
+    outcome: Outcome,
+) {
     let lease = &worker.leases[0].lease;
     let mut batch = RecordBatch::new(lease.campaign, worker.machine);
     batch.cpu_micros = cpu_time.as_micros() as u64;
-    batch.results.push(create_pass(worker));
+    batch.results.push(ResultRecord {
+        outcome,
+        ..create_pass(worker)
+    });
     fixture.scheduler.observe_batch(&mut batch, fixture.now);
 }
 
