@@ -35,6 +35,8 @@ pub const MAX_ATTEMPT_COUNT: usize = 3;
 /// The largest input or output of a queue's task, compressed and uncompressed.
 pub const MAX_PAYLOAD_BYTES: usize = 6 << 20;
 pub const MAX_PAYLOAD_CONTENT_BYTES: usize = 128 << 20;
+/// The largest compressed result of a precomputation.
+pub const MAX_PRECOMPUTED_RESULT_BYTES: usize = 64 << 10;
 /// The largest compressed input or output of a speculative queue's task.
 pub const MAX_SPECULATIVE_PAYLOAD_BYTES: usize = 128 << 10;
 /// The most job slots that one speculative queue gets.

@@ -99,6 +99,8 @@ pub enum TaskKind {
     CheckFiles(GateIndex),
     Judge(GateIndex),
     JudgeThoroughly(GateIndex),
+    /// With the `build_index` of its task. It has no records and no attempts.
+    Precompute(GateIndex, u8),
 }
 
 impl TaskKind {
@@ -113,8 +115,15 @@ impl TaskKind {
     pub fn get_gate(self) -> Option<GateIndex> {
         match self {
             Self::Execute | Self::Shrink => None,
-            Self::CheckFiles(gate) | Self::Judge(gate) | Self::JudgeThoroughly(gate) => Some(gate),
+            Self::CheckFiles(gate)
+            | Self::Judge(gate)
+            | Self::JudgeThoroughly(gate)
+            | Self::Precompute(gate, _) => Some(gate),
         }
+    }
+
+    pub fn is_precomputation(self) -> bool {
+        matches!(self, Self::Precompute(..))
     }
 }
 
@@ -143,6 +152,7 @@ impl AttemptRecord {
             TaskKind::CheckFiles(_) => 2,
             TaskKind::Judge(_) => 3,
             TaskKind::JudgeThoroughly(_) => 4,
+            TaskKind::Precompute(..) => 5,
         };
         ExecutionId(seed.0 << 16 | kind_number << 8 | u64::from(attempt_count))
     }

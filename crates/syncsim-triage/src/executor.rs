@@ -14,7 +14,9 @@ use syncsim_runner::checkout_paths::CheckoutPaths;
 use syncsim_runner::failure::ShrunkFailure;
 use syncsim_runner::plan_contract::check_plan_contract;
 use syncsim_runner::{Attempt, EngineDescription, ExecutionLimits, create_error_result};
-use syncsim_shrink::{EngineHost, Recording, Subsearch, SubsearchResult, SubsearchSeries};
+use syncsim_shrink::{
+    EngineHost, Recording, Subsearch, SubsearchResult, SubsearchSeries, hash_plan,
+};
 use syncsim_task::{CandidateRunner, JobCounts, PendingTask, RetryOutcome, TaskPurpose, TaskQueue};
 
 use crate::progress::SharedProgress;
@@ -25,6 +27,9 @@ pub struct GateQueues {
     pub baseline: Option<TaskQueue>,
     pub fixed: Option<TaskQueue>,
 }
+
+/// The hash of a plan, and what `execute_plan` has returned for it on another machine.
+pub type KnownResult = (u128, ExecutionResult);
 
 struct BuildRunner {
     runner: CandidateRunner,
@@ -48,6 +53,7 @@ pub struct QueueExecutor {
     checkout_paths: CheckoutPaths,
     /// That of the running judgement, if it has a look-ahead.
     pub(crate) progress: Option<Arc<SharedProgress>>,
+    known_results: Vec<(BuildRole, KnownResult)>,
 }
 
 impl QueueExecutor {
@@ -65,6 +71,7 @@ impl QueueExecutor {
         let checkout_paths = current.0.get_build().load_checkout_paths();
         Self {
             checkout_paths: checkout_paths.unwrap_or_default(),
+            known_results: Vec::new(),
             current: create_runner(current, TaskPurpose::Gate),
             baseline: baseline.map(|build| create_runner(build, TaskPurpose::Baseline)),
             fixed: fixed.map(|build| create_runner(build, TaskPurpose::Baseline)),
@@ -99,7 +106,23 @@ impl QueueExecutor {
             fixed: self.fixed.as_ref().map(BuildRunner::create_sibling),
             checkout_paths: self.checkout_paths.clone(),
             progress: None,
+            known_results: self.known_results.clone(),
         }
+    }
+
+    /// The plan of `result` is then not executed on that build, unless it is recorded. `role` is not
+    /// the current build, whose executions may have a last stage.
+    pub fn add_known_result(&mut self, role: BuildRole, result: KnownResult) {
+        debug_assert_ne!(role, BuildRole::Current);
+        self.known_results.push((role, result));
+    }
+
+    fn find_known_result(&self, role: BuildRole, plan: &Plan) -> Option<&ExecutionResult> {
+        // Most judgements have no known result, and hash no plan.
+        let mut results = self.known_results.iter();
+        results
+            .find(|(own_role, (plan_hash, _))| *own_role == role && *plan_hash == hash_plan(plan))
+            .map(|(_, (_, result))| result)
     }
 
     pub fn count_jobs(&self) -> JobCounts {
@@ -133,7 +156,9 @@ impl QueueExecutor {
             BuildRole::Baseline => self.baseline.as_ref()?,
             BuildRole::Fixed => self.fixed.as_ref()?,
         };
-        if build.runner.queue.count_jobs().idle_count <= 1 {
+        if build.runner.queue.count_jobs().idle_count <= 1
+            || self.find_known_result(role, plan).is_some()
+        {
             return None;
         }
         check_plan_contract(plan, &build.description.contract).ok()?;
@@ -146,6 +171,11 @@ impl QueueExecutor {
         plan: &Plan,
         recording: Option<&mut Recording>,
     ) -> Result<Option<ExecutionResult>, GateError> {
+        if recording.is_none()
+            && let Some(result) = self.find_known_result(role, plan)
+        {
+            return Ok(Some(result.clone()));
+        }
         let (runner, contract) = self.get_runner(role);
         if check_plan_contract(plan, contract).is_err() {
             return Ok(None);
@@ -267,9 +297,11 @@ impl PlanExecutor for QueueExecutor {
     }
 
     fn prefetch_plans(&mut self, role: BuildRole, plans: &[Plan]) {
+        let is_unknown = |plan: &&Plan| self.find_known_result(role, plan).is_none();
+        let plans = Vec::from_iter(plans.iter().filter(is_unknown));
         let (runner, contract) = self.get_runner(role);
         let is_allowed = |plan: &&Plan| check_plan_contract(plan, contract).is_ok();
-        runner.prefetch_plans(plans.iter().filter(is_allowed));
+        runner.prefetch_plans(plans.into_iter().filter(is_allowed));
     }
 
     fn cancel_prefetched_plans(&mut self, role: BuildRole) {

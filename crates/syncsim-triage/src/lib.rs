@@ -7,6 +7,7 @@
 mod executor;
 mod judgement;
 mod lookahead;
+mod precomputation;
 mod progress;
 
 pub use syncsim_gate::{
@@ -14,5 +15,6 @@ pub use syncsim_gate::{
     MAX_GATE_INPUTS_BYTES, SAMPLE_COUNT, SampleKey,
 };
 
-pub use self::executor::{GateQueues, QueueExecutor};
+pub use self::executor::{GateQueues, KnownResult, QueueExecutor};
 pub use self::judgement::{check_saved_failures, judge_failure};
+pub use self::precomputation::precompute_result;

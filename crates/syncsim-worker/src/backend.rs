@@ -86,6 +86,14 @@ pub struct Job {
     pub helpers: HelperMachines,
 }
 
+/// Returns the build on which `task` executes, if it is a precomputation. `builds` are those of its job.
+pub(crate) fn find_precomputed_build(task: Task, builds: &[BuildKey]) -> Option<&BuildKey> {
+    match task {
+        Task::Precompute { build_index, .. } => builds.get(1 + usize::from(build_index)),
+        _ => None,
+    }
+}
+
 /// The latest state of a running shrink task that the leader has not been sent.
 #[derive(Clone, Debug, Default)]
 pub struct JobProgress(Arc<Mutex<Option<Payload>>>);
@@ -166,6 +174,8 @@ pub enum TaskOutcome {
     /// The worker fills the `helper_machines` of this record and the next.
     FileCheck(FileCheckRecord),
     Judgement(JudgementRecord),
+    /// The `result` of a `PrecomputedResult`.
+    Precomputation(Option<Payload>),
 }
 
 impl TaskOutcome {

@@ -7,7 +7,7 @@ use syncsim_farm::client::{CampaignExport, ClientError, FarmClient, GateExport};
 use syncsim_farm::document::Document;
 use syncsim_farm::id::Digest;
 use syncsim_farm::message::{
-    BuildKey, GateSpec, GateState, GateSubmission, Payload, ShrinkState, Task,
+    BuildKey, GateSpec, GateState, GateSubmission, GateTaskInput, Payload, ShrinkState, Task,
 };
 use syncsim_farm::record::{
     ConclusionClass, FileCheckRecord, JudgementOutcome, JudgementRecord, ShrinkResult,
@@ -43,6 +43,27 @@ fn create_file_checks(inputs: Digest) -> Payload {
     Payload(format!("the checks of {inputs}").into_bytes().into())
 }
 
+fn create_precomputed_result(seed: Seed, build: &BuildKey) -> Payload {
+    Payload(format!("{seed} on {}", build.digest).into_bytes().into())
+}
+
+/// Returns a precomputed result of `job` that a faulty machine has given. Like a real judgement, it
+/// lists the machine of each result as a helper.
+fn find_wrong_result(history: &History, job: &Job, input: &GateTaskInput) -> Option<Payload> {
+    let mut wrong_result = None;
+    for (machine, precomputed) in &input.precomputed_results {
+        job.helpers.add_machine(*machine);
+        let expected = create_precomputed_result(job.seeds.first, &precomputed.build);
+        if precomputed.result == Some(expected) {
+            history.count_event("precomputed_result");
+        } else {
+            history.count_event("wrong_precomputed_result");
+            wrong_result.clone_from(&precomputed.result);
+        }
+    }
+    wrong_result
+}
+
 fn list_sample_keys(seed: Seed) -> Vec<Digest> {
     let divisors = [2, 3]
         .into_iter()
@@ -71,6 +92,7 @@ fn create_outcome(
 /// Fetches what a real worker does. With `wrong_number`, the outcome is that of a faulty machine.
 pub async fn run_task(
     client: &FarmClient,
+    history: &History,
     job: &Job,
     wrong_number: Option<u64>,
 ) -> Result<TaskOutcome, ClientError> {
@@ -79,7 +101,13 @@ pub async fn run_task(
         .get_gate_data(job.campaign, input.spec.inputs)
         .await?;
     let wrong_checks = wrong_number.map(|number| create_inputs(number as u8));
+    let wrong_checks = wrong_checks.or(find_wrong_result(history, job, input));
     match (job.task, &input.judgement) {
+        (Task::Precompute { build_index, .. }, None) => {
+            let build = &job.builds[1 + usize::from(build_index)];
+            let result = create_precomputed_result(job.seeds.first, build);
+            Ok(TaskOutcome::Precomputation(wrong_checks.or(Some(result))))
+        }
         (Task::CheckFiles { gate }, None) => Ok(TaskOutcome::FileCheck(FileCheckRecord {
             gate,
             file_checks: wrong_checks.unwrap_or_else(|| create_file_checks(input.spec.inputs)),

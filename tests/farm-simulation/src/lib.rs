@@ -163,6 +163,12 @@ pub fn run_seed_with_gates(
     run_and_report(seed, defect, Workload::Gates { has_faulty_machine })
 }
 
+/// Like [`run_seed_with_gates`], with seeds that are long enough for precomputations. Without a faulty
+/// machine, the campaigns also share code.
+pub fn run_seed_with_long_seeds(seed: u64, has_faulty_machine: bool) -> RunReport {
+    run_and_report(seed, None, Workload::LongSeeds { has_faulty_machine })
+}
+
 /// Like [`run_seed_with_gates`], with campaigns that run for a duration.
 pub fn run_seed_with_durations(seed: u64) -> RunReport {
     run_and_report(seed, None, Workload::Durations)
@@ -193,6 +199,7 @@ enum Workload {
     Expiry { has_faulty_machine: bool },
     Year { has_policy: bool },
     Gates { has_faulty_machine: bool },
+    LongSeeds { has_faulty_machine: bool },
 }
 
 fn run_and_report(seed: u64, defect: Option<Defect>, workload: Workload) -> RunReport {
@@ -304,21 +311,40 @@ async fn run_farm(world: &World, workload: Workload) -> Result<(), Box<dyn std::
     if has_expiry {
         world.set_retention_policy(RetentionPolicy::new(0, None));
     }
+    let has_long_seeds = matches!(workload, Workload::LongSeeds { .. });
+    world
+        .has_long_seeds
+        .store(has_long_seeds, Ordering::Relaxed);
     let mut farm = FaultInjector::start_farm(world);
     let mut teams = ["first", "second"].map(|name| Team::new(world, name));
     for team in &mut teams {
-        team.uses_gates =
-            has_expiry || matches!(workload, Workload::Gates { .. } | Workload::Durations);
+        team.uses_gates = has_expiry
+            || has_long_seeds
+            || matches!(workload, Workload::Gates { .. } | Workload::Durations);
         team.uses_durations = workload == Workload::Durations;
-        team.shares_code = workload == Workload::CodeSharing;
+        team.shares_code = matches!(
+            workload,
+            Workload::CodeSharing
+                | Workload::LongSeeds {
+                    has_faulty_machine: false
+                }
+        );
     }
-    let duration = world.random.draw_millis(5000..=25_000);
+    // A long seed must be judged before the discard, which comes after two thirds of the time.
+    let duration = world.random.draw_millis(if has_long_seeds {
+        40_000..=60_000
+    } else {
+        5000..=25_000
+    });
     let end = Instant::now() + duration;
     let workloads = async {
         if matches!(
             workload,
             Workload::FaultyMachine
                 | Workload::Gates {
+                    has_faulty_machine: true
+                }
+                | Workload::LongSeeds {
                     has_faulty_machine: true
                 }
                 | Workload::Expiry {

@@ -2,6 +2,7 @@
 
 use std::ops::RangeInclusive;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures_util::FutureExt;
@@ -60,6 +61,12 @@ const POOL_PROFILE: WorkerProfile = WorkerProfile {
     recorded_costs: None,
 };
 
+const LONG_SEED_DURATION: Duration = Duration::from_secs(5);
+/// One in this many seeds is long, if the world has long seeds.
+const LONG_SEED_DIVISOR: u64 = 3;
+/// Precomputations need idle job slots.
+const LONG_SEED_JOB_COUNTS: RangeInclusive<u64> = 32..=64;
+
 pub struct WorkerPool {
     world: World,
     processes: Vec<Process>,
@@ -108,14 +115,23 @@ pub fn start_faulty_worker(world: &World, host: Host) -> Process {
 
 fn spawn_worker(world: &World, host: Host, profile: WorkerProfile, is_faulty: bool) -> Process {
     let process = Process::new(host);
-    let job_count = world.random.draw_in(profile.job_counts.clone()) as u32;
+    let has_long_seeds = world.has_long_seeds.load(Ordering::Relaxed);
+    let job_counts = if has_long_seeds {
+        LONG_SEED_JOB_COUNTS
+    } else {
+        profile.job_counts.clone()
+    };
+    let job_count = world.random.draw_in(job_counts) as u32;
     let backend = SimulatedBackend {
         cores: Cores::new(job_count),
         history: world.history.clone(),
         client: world.create_client(process.clone(), Identity::Worker),
         random: world.random.clone(),
         profile: profile.clone(),
-        is_faulty,
+        // With other faults, it would count as failing and get no precomputation.
+        is_faulty: is_faulty && !has_long_seeds,
+        has_wrong_precomputations: is_faulty,
+        has_long_seeds,
     };
     let options = WorkerOptions {
         confinement_problem: None,
@@ -145,6 +161,8 @@ struct SimulatedBackend {
     random: Random,
     profile: WorkerProfile,
     is_faulty: bool,
+    has_wrong_precomputations: bool,
+    has_long_seeds: bool,
 }
 
 impl SimulatedBackend {
@@ -263,7 +281,12 @@ impl Backend for SimulatedBackend {
                 let recorded = (self.profile.recorded_costs.as_ref())
                     .filter(|costs| costs.name == job.spec.name)
                     .map(|costs| costs.get_duration(seed));
-                let duration = recorded.unwrap_or_else(|| self.random.draw_millis(millis.clone()));
+                let is_long = self.has_long_seeds
+                    && seed.0.is_multiple_of(LONG_SEED_DIVISOR)
+                    && matches!(job.task, Task::Execute { .. } | Task::Precompute { .. });
+                let duration = recorded
+                    .or(is_long.then_some(LONG_SEED_DURATION))
+                    .unwrap_or_else(|| self.random.draw_millis(millis.clone()));
                 self.cores.use_cpu_time(duration).await;
                 let outcome = match job.task {
                     _ if self.profile.recorded_costs.is_some() => {
@@ -283,10 +306,13 @@ impl Backend for SimulatedBackend {
                     {
                         create_wrong_attempt()
                     }
-                    Task::CheckFiles { .. } | Task::Judge { .. } => {
-                        let is_wrong = self.is_faulty && self.random.draw_bool(50);
+                    Task::CheckFiles { .. } | Task::Judge { .. } | Task::Precompute { .. } => {
+                        let is_wrong = (self.is_faulty && self.random.draw_bool(50))
+                            || (self.has_wrong_precomputations
+                                && job.task.get_kind().is_precomputation());
                         let wrong_number = is_wrong.then(|| self.random.draw_u64());
-                        let Ok(outcome) = gate::run_task(&self.client, &job, wrong_number).await
+                        let Ok(outcome) =
+                            gate::run_task(&self.client, &self.history, &job, wrong_number).await
                         else {
                             output.lacks_input = true;
                             break;

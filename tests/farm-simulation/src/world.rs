@@ -1,6 +1,6 @@
 //! What all parts of one run share.
 
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Mutex};
 
 use syncsim_farm::client::FarmClient;
@@ -28,6 +28,8 @@ pub struct World {
     /// That of the store nodes that start from now on.
     retention_policy: Arc<Mutex<Option<RetentionPolicy>>>,
     host_count: Arc<AtomicU64>,
+    /// Whether some seeds take seconds on the workers that start from now on.
+    pub has_long_seeds: Arc<AtomicBool>,
 }
 
 impl World {
@@ -45,6 +47,7 @@ impl World {
             history: History::new(),
             retention_policy: Arc::default(),
             host_count: Arc::default(),
+            has_long_seeds: Arc::default(),
         }
     }
 

@@ -6,7 +6,8 @@ use std::time::Duration;
 use syncsim_farm_simulation::{
     Defect, FleetCampaign, LeaderFault, Race, RunReport, count_expired_leases, measure_failover,
     measure_verdict_time, run_race, run_seed, run_seed_with_code_sharing, run_seed_with_durations,
-    run_seed_with_faulty_machine, run_seed_with_gates, run_seed_with_task_queues, run_seeds,
+    run_seed_with_faulty_machine, run_seed_with_gates, run_seed_with_long_seeds,
+    run_seed_with_task_queues, run_seeds,
 };
 
 const JOB_COUNT: usize = 2;
@@ -80,6 +81,26 @@ fn faults_and_discards_change_no_conclusion_and_every_gate_ends() {
             );
         }
         assert_eq!(run_seed(0), reports[0]);
+    }
+}
+
+#[test]
+fn precomputations_change_no_conclusion_even_on_a_machine_that_is_discarded() {
+    for (has_faulty_machine, event) in [
+        (false, "precomputed_result"),
+        (true, "wrong_precomputed_result"),
+    ] {
+        let run_seed = |seed| run_seed_with_long_seeds(seed, has_faulty_machine);
+        let reports = Vec::from_iter((0..8).map(run_seed));
+        let violations = (0..)
+            .zip(&reports)
+            .filter_map(|(seed, report)| Some((seed, report.violation.as_ref()?)));
+        assert_eq!(Vec::from_iter(violations), [], "{has_faulty_machine}");
+        let has_event = |report: &RunReport| report.event_counts.contains_key(event);
+        assert!(
+            reports.iter().any(has_event),
+            "no seed had the event {event}"
+        );
     }
 }
 

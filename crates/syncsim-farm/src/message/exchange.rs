@@ -6,7 +6,9 @@ use serde::{Deserialize, Serialize};
 use syncsim_core::id::Seed;
 use syncsim_runner::BuildDigest;
 
-use super::{BuildManifest, CampaignSpec, Environment, FarmError, Payload, WorkerActivity};
+use super::{
+    BuildManifest, CampaignSpec, Environment, FarmError, Payload, PrecomputedResult, WorkerActivity,
+};
 use crate::encoding::{
     ProtocolVersion, since_version_2, since_version_3, since_version_4, since_version_5,
 };
@@ -88,6 +90,9 @@ pub struct WorkerState {
     /// The only `triage_version` of the gates that the worker can run, or 0 if it runs none.
     #[serde(default, with = "since_version_5")]
     pub triage_version: u32,
+    /// The ended `Precompute` tasks that no reply has confirmed.
+    #[serde(default, with = "since_version_5")]
+    pub precomputed_results: Vec<PrecomputedResult>,
 }
 
 impl WorkerState {
@@ -118,6 +123,7 @@ impl ExchangeRequest {
             .max(worker.builds.len())
             .max(worker.rejected_campaigns.len())
             .max(worker.memory_shortages.len())
+            .max(worker.precomputed_results.len())
             .max(worker.known_campaigns.len());
         let message = if !(1..=MAX_JOB_COUNT).contains(&worker.job_count) {
             format!(
@@ -294,6 +300,9 @@ pub enum Task {
     CheckFiles { gate: GateIndex },
     /// Judges the shrunk failure of the lease's seed.
     Judge { gate: GateIndex, is_thorough: bool },
+    /// Executes the whole plan of a seed that has no verdict yet, for its later judgement. `build_index`
+    /// counts the gate's distinct builds other than the campaign's own, from 0 and the baseline first.
+    Precompute { gate: GateIndex, build_index: u8 },
 }
 
 impl Task {
@@ -303,6 +312,7 @@ impl Task {
             Self::Shrink { .. } | Self::ShrinkHang => TaskKind::Shrink,
             Self::CheckFiles { gate } => TaskKind::CheckFiles(gate),
             Self::Judge { gate, is_thorough } => TaskKind::for_judgement(gate, is_thorough),
+            Self::Precompute { gate, build_index } => TaskKind::Precompute(gate, build_index),
         }
     }
 }

@@ -9,7 +9,7 @@ use syncsim_core::id::Seed;
 
 use super::{BuildKey, FarmError, Payload};
 use crate::document::Document;
-use crate::id::{Digest, GateIndex};
+use crate::id::{CampaignId, Digest, GateIndex, MachineId};
 use crate::limits::{MAX_NAME_BYTES, MAX_PAYLOAD_BYTES, MAX_SAMPLE_COUNT};
 use crate::record::{JudgementOutcome, ResultRecord};
 
@@ -67,12 +67,25 @@ impl GateSubmission {
     }
 }
 
-/// The entry in `task_inputs` of a lease whose task is `CheckFiles` or `Judge`.
+/// The entry in `task_inputs` of a lease whose task is `CheckFiles`, `Judge` or `Precompute`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct GateTaskInput {
     pub spec: GateSpec,
-    /// `None` for the file check.
+    /// `None` for the file check and for a precomputation.
     pub judgement: Option<JudgementInput>,
+    /// For a judgement, those of its seed that the leader has, each with its machine.
+    pub precomputed_results: Vec<(MachineId, PrecomputedResult)>,
+}
+
+/// The end of a `Precompute` task. It exists only in the leader's memory.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PrecomputedResult {
+    pub campaign: CampaignId,
+    pub seed: Seed,
+    pub build: BuildKey,
+    /// A `syncsim_triage::KnownResult`. It is `None` if the plan has no result on `build`, or if that
+    /// exceeds `MAX_PRECOMPUTED_RESULT_BYTES`.
+    pub result: Option<Payload>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

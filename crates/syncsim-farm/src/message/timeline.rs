@@ -28,7 +28,7 @@ impl Task {
             Self::Execute { is_first: true } => Purpose::Execution,
             Self::Execute { is_first: false } => Purpose::Verification,
             Self::Shrink { .. } | Self::ShrinkHang => Purpose::Shrink,
-            Self::CheckFiles { .. } | Self::Judge { .. } => Purpose::Gate,
+            Self::CheckFiles { .. } | Self::Judge { .. } | Self::Precompute { .. } => Purpose::Gate,
             Self::Batch => Purpose::Other,
         }
     }

@@ -64,6 +64,7 @@ impl Scheduler {
                 break;
             }
         }
+        self.replace_precomputations(&mut worker, &mut response, now);
         self.preempt_tasks(&mut worker, &mut response, now);
         let shared_job_count = worker.state.shared_job_count.min(job_count);
         // A prefetched lease would take the slot of a queue's task as soon as that ends.
@@ -191,7 +192,10 @@ impl Scheduler {
         now: Instant,
     ) -> Option<(Task, TaskRun)> {
         let campaign = &self.campaigns[&position.campaign];
-        let allows_triage = matches!(slot, JobSlot::Idle | JobSlot::Prefetch);
+        let allows_triage = matches!(
+            slot,
+            JobSlot::Idle | JobSlot::Prefetch | JobSlot::Precomputing
+        );
         let job_count = self.count_build_jobs(campaign);
         let sources = campaign.list_task_sources(position.class, allows_triage, job_count);
         let take_tasks =
@@ -246,7 +250,7 @@ impl Scheduler {
         )
     }
 
-    fn grant_lease(
+    pub(super) fn grant_lease(
         &mut self,
         worker: &mut Worker,
         id: CampaignId,

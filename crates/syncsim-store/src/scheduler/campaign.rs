@@ -71,7 +71,7 @@ pub(super) struct Campaign {
     /// The end of its duration, until the final seed range is committed.
     pub deadline: Option<Instant>,
     /// Whether a seed that is not audited has failed with shared code.
-    has_shared_failure: bool,
+    pub has_shared_failure: bool,
     added_at: Instant,
     /// Whether an earlier leader has granted leases of this campaign.
     is_resumed: bool,
@@ -366,6 +366,7 @@ impl Campaign {
                 gate,
                 is_thorough: kind == TaskKind::JudgeThoroughly(gate),
             },
+            TaskKind::Precompute(gate, build_index) => Task::Precompute { gate, build_index },
         }
     }
 

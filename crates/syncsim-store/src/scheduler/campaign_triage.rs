@@ -5,7 +5,7 @@
 //! goes longest first, so that the fleet ends together (journal/triage-scheduling.md).
 
 use syncsim_core::id::Seed;
-use syncsim_farm::id::SeedRange;
+use syncsim_farm::id::{LeaseId, SeedRange};
 use syncsim_farm::record::TaskKind;
 use tokio::time::Instant;
 
@@ -93,6 +93,10 @@ impl Campaign {
         let mut state = TaskState::new(1);
         state.class.is_urgent = self.is_among_lowest_failures(indexes.start)
             || (matches!(kind, TaskKind::Judge(_)) && self.triage.is_novel(seed));
+        state.awaits_precomputation =
+            self.triage
+                .precomputations
+                .is_worth_awaiting(kind, indexes.start, now);
         let table = self.get_table(kind);
         if table.get_task(indexes.start).is_none() {
             table.insert_tasks(indexes.clone(), state);
@@ -106,6 +110,42 @@ impl Campaign {
         let indexes = self.get_indexes(SeedRange::from_seed(seed));
         if let Some(table) = self.triage.tables.get_mut(&kind) {
             table.remove_tasks(indexes);
+        }
+    }
+
+    /// Returns whether a judgement may still use the result of the precomputation `lease`.
+    pub fn needs_precomputation(&self, kind: TaskKind, index: u64, lease: LeaseId) -> bool {
+        let find_task = |kind| self.triage.tables.get(&kind)?.get_task(index);
+        let judgement = kind
+            .get_gate()
+            .and_then(|gate| find_task(TaskKind::Judge(gate)));
+        self.triage.precomputations.has_lease(kind, index, lease)
+            && self.triage.find_gate(kind).is_some()
+            && (self.get_execution_task(index).is_some()
+                || find_task(TaskKind::Shrink).is_some()
+                || judgement.is_some_and(|task| task.awaits_precomputation))
+    }
+
+    /// Queues the judgement that has waited for the precomputation `lease`, with or without a result.
+    pub fn end_precomputation(&mut self, kind: TaskKind, index: u64, lease: LeaseId, now: Instant) {
+        let TaskKind::Precompute(gate, _) = kind else {
+            return;
+        };
+        self.triage.precomputations.end_lease(kind, index, lease);
+        let kind = TaskKind::Judge(gate);
+        let is_waiting = |task: &TaskState| task.awaits_precomputation;
+        if !self
+            .triage
+            .precomputations
+            .is_worth_awaiting(kind, index, now)
+            && let Some(table) = self.triage.tables.get_mut(&kind)
+            && table.get_task(index).is_some_and(is_waiting)
+        {
+            table.update_tasks(index..index + 1, Exclusion::default(), now, |task| {
+                task.awaits_precomputation = false;
+                // It has waited, and belongs to one of the longest seeds.
+                task.class.is_urgent = true;
+            });
         }
     }
 

@@ -160,6 +160,7 @@ impl SchedulerHandle {
         self.run_call(|scheduler, now| {
             let attempts = scheduler.advance_time(now);
             scheduler.serve_remaining_tasks(now);
+            scheduler.overlap_long_seeds(now);
             attempts
         })
         .await

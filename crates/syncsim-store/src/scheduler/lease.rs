@@ -93,9 +93,11 @@ impl ActiveLease {
 
     /// Returns whether any of the lease's tasks is still pending.
     pub fn is_needed(&self, campaign: &mut Campaign) -> bool {
-        campaign
-            .get_table(self.lease.task.get_kind())
-            .has_task_in(self.indexes.clone())
+        let kind = self.lease.task.get_kind();
+        if kind.is_precomputation() {
+            return campaign.needs_precomputation(kind, self.indexes.start, self.lease.id);
+        }
+        campaign.get_table(kind).has_task_in(self.indexes.clone())
     }
 
     pub fn has_lowest_inherited_seed(&self, campaign: &Campaign) -> bool {
@@ -203,7 +205,9 @@ impl ActiveLease {
             machine: Some(self.machine),
             hedged_worker,
         };
-        let table = campaign.get_table(self.lease.task.get_kind());
+        let kind = self.lease.task.get_kind();
+        campaign.end_precomputation(kind, indexes.start, self.lease.id, now);
+        let table = campaign.get_table(kind);
         table.update_tasks(indexes, exclusion, now, |task| {
             if self.hedging != Hedging::Hedged {
                 task.remove_claim(self.machine);

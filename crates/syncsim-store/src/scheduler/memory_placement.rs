@@ -57,7 +57,10 @@ pub(super) fn lacks_free_memory(
                     && has_room(other)
             }),
         // The task starts after another has ended.
-        JobSlot::Prefetch | JobSlot::Preempted(_) | JobSlot::Displaced(_) => false,
+        JobSlot::Prefetch
+        | JobSlot::Preempted(_)
+        | JobSlot::Precomputing
+        | JobSlot::Displaced(_) => false,
     }
 }
 

@@ -9,6 +9,7 @@
 //! | `campaign`, `task_table`, `lease`, `work_kind` | Which tasks are left, and who has them |
 //! | `triage`, `campaign_triage`, `gate`, `gate_builds` | When failures are shrunk and judged, and on which workers |
 //! | `campaign_table`, `backlog`, `ranking`, `borrowing` | Which campaign gets a job slot |
+//! | `long_seeds`, `precomputation`, `precomputation_table` | What idle slots do for a long seed before its verdict |
 //! | `fleet`, `worker`, `reconciliation`, `machine_health` | What the workers hold and may run |
 //! | `assignment`, `preemption`, `shared_slots`, `displacement` | Leases for each kind of job slot |
 //! | `build_offers`, `build_holders` | Which workers prepare a build |
@@ -43,6 +44,7 @@ mod hedging;
 mod inherited_seeds;
 mod large_tasks;
 mod lease;
+mod long_seeds;
 mod loss_evidence;
 mod machine_health;
 mod memory_model;
@@ -50,6 +52,8 @@ mod memory_placement;
 mod open_range;
 mod pace;
 mod plan_sizes;
+mod precomputation;
+mod precomputation_table;
 mod preemption;
 mod ranking;
 mod reconciliation;

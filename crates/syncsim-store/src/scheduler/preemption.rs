@@ -42,7 +42,7 @@ impl Scheduler {
         }
     }
 
-    fn revoke_lease(
+    pub(super) fn revoke_lease(
         &mut self,
         worker: &mut Worker,
         id: LeaseId,

@@ -27,7 +27,7 @@ use tokio::time::Instant;
 use super::backlog::{Group, LANES, Lane, Lanes, Position, convert_work_to_key};
 use super::campaign::Campaign;
 use super::shared_slots::Claimant;
-use super::slot::{JobSlot, SHORT_WORK_FACTOR};
+use super::slot::{JobSlot, REPLACEMENT_DELAY, SHORT_WORK_FACTOR};
 use super::state::Scheduler;
 use super::work_kind::WorkClass;
 use super::worker::Worker;
@@ -239,6 +239,7 @@ impl Scheduler {
         };
         match slot {
             JobSlot::Idle | JobSlot::Prefetch => true,
+            JobSlot::Precomputing => now >= campaign.waiting_since + REPLACEMENT_DELAY,
             JobSlot::Shared => self.may_share_slot(worker, claimant, now),
             JobSlot::Displaced(lease) => self.may_displace(&worker.leases[&lease], claimant, now),
             JobSlot::Preempted(preempted) => {

@@ -26,6 +26,7 @@ impl Scheduler {
             self.update_builds(&state, &worker.state.builds, now);
         }
         self.record_memory_use(&worker, &mut state, now);
+        self.record_precomputed_results(&worker, &mut state);
         let held_leases: BTreeMap<LeaseId, HeldLease> = std::mem::take(&mut state.leases)
             .into_iter()
             .map(|held| (held.lease.id, held))

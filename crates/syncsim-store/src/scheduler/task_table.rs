@@ -79,6 +79,8 @@ pub(super) struct TaskState {
     pub allows_concurrent_coverage: bool,
     /// Whether the second execution waits for the first result, which decides whether it may share code.
     pub awaits_first_result: bool,
+    /// Whether a judgement gets no lease until the precomputations of its seed have ended.
+    pub awaits_precomputation: bool,
     /// The machine of the saved result.
     pub result_machine: Option<MachineId>,
     /// The XOR of the machine IDs of all claims, which is the machine's ID while there is one claim.
@@ -99,6 +101,7 @@ impl TaskState {
             may_have_unknown_lease: false,
             allows_concurrent_coverage: false,
             awaits_first_result: false,
+            awaits_precomputation: false,
             result_machine: None,
             claim_machine_bits: 0,
         }
@@ -144,7 +147,7 @@ impl TaskState {
         let is_serial =
             self.class.is_isolated() || self.is_waiting_for_coverage() || self.awaits_first_result;
         let max_claim_count = if is_serial { 1 } else { self.missing_count };
-        self.claim_count < max_claim_count.into()
+        self.claim_count < max_claim_count.into() && !self.awaits_precomputation
     }
 }
 

@@ -10,6 +10,7 @@ use syncsim_farm::record::{ShrinkRecord, ShrinkResult, TaskKind};
 use syncsim_runner::failure::FailureGroupKey;
 
 use super::gate::Gate;
+use super::precomputation_table::PrecomputationTable;
 use super::task_table::TaskTable;
 
 /// How many failures of each symptom are shrunk first.
@@ -38,6 +39,7 @@ pub(super) struct Triage {
     pub gates: BTreeMap<GateIndex, Arc<Gate>>,
     /// A table is created by its first use.
     pub tables: BTreeMap<TaskKind, TaskTable>,
+    pub precomputations: PrecomputationTable,
     pub lease_count: u64,
     /// The shrink tasks that this leader has seen.
     pub failure_count: u64,
@@ -134,7 +136,7 @@ impl Triage {
             _ if source.is_urgent_only => 1,
             // A shrink is cheap, shows whether its failure is novel, and has a judgement to follow.
             TaskKind::Shrink | TaskKind::Execute => 3,
-            TaskKind::Judge(_) => 5,
+            TaskKind::Judge(_) | TaskKind::Precompute(..) => 5,
         });
         sources
     }

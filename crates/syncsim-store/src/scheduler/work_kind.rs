@@ -31,6 +31,8 @@ pub(super) const fn get_work_policy(kind: TaskKind) -> WorkPolicy {
         TaskKind::Shrink => (WorkClass::Triage, 50, true),
         TaskKind::CheckFiles(_) | TaskKind::Judge(_) => (WorkClass::Triage, 6, false),
         TaskKind::JudgeThoroughly(_) => (WorkClass::Triage, 100, false),
+        // It has no queue, and yields to every class of work by a rule of its own.
+        TaskKind::Precompute(..) => (WorkClass::Triage, 1, false),
     };
     WorkPolicy {
         class,

@@ -56,6 +56,11 @@ impl Worker {
             .filter(|lease| get_work_policy(lease.task.get_kind()).is_preemptible)
     }
 
+    pub fn list_precomputations(&self) -> impl DoubleEndedIterator<Item = &Lease> {
+        self.list_leases()
+            .filter(|lease| lease.task.get_kind().is_precomputation())
+    }
+
     pub fn count_triage_leases(&self) -> usize {
         let kinds = self.list_leases().map(|lease| lease.task.get_kind());
         kinds.filter(|&kind| is_triage(kind)).count()
@@ -66,9 +71,14 @@ impl Worker {
         self.state.builds.iter().any(|held| held.key == *key)
     }
 
+    pub fn has_started_build(&self, key: &BuildKey) -> bool {
+        self.list_builds(BuildState::Ready).any(|own| own == key)
+    }
+
     pub fn has_started_builds_of(&self, gate: &Gate) -> bool {
-        let is_ready = |key| self.list_builds(BuildState::Ready).any(|own| own == key);
-        gate.build_keys.iter().all(is_ready)
+        gate.build_keys
+            .iter()
+            .all(|key| self.has_started_build(key))
     }
 
     /// A worker that does not know its memory takes any task.

@@ -13,6 +13,7 @@ use syncsim_runner::BuildDigest;
 use tokio::time::timeout;
 
 use super::RequestContext;
+use super::leadership::Leadership;
 use crate::state::State;
 use crate::state::command::Operation;
 use crate::state::rows::Rows;
@@ -106,20 +107,36 @@ impl RequestContext<'_> {
 
 /// Drops each lease of a gate whose task has ended or whose input does not fit. The worker's next
 /// request releases it.
-pub(super) async fn attach_gate_inputs(state: &State, response: &mut ExchangeResponse) {
+pub(super) async fn attach_gate_inputs(
+    state: &State,
+    leadership: &Leadership,
+    response: &mut ExchangeResponse,
+) {
     let leases = response.leases.iter();
     let gate_leases = leases.filter(|lease| lease.task.get_kind().get_gate().is_some());
-    let gate_leases = Vec::from_iter(gate_leases.cloned());
+    let gate_leases = Vec::from_iter(gate_leases.map(|lease| {
+        let results = leadership.lock_precomputed_results().list_results(lease);
+        (lease.clone(), results)
+    }));
     if gate_leases.is_empty() {
         return;
     }
-    let mut dropped_ids = Vec::from_iter(gate_leases.iter().map(|lease| lease.id));
+    let mut dropped_ids = Vec::from_iter(gate_leases.iter().map(|(lease, _)| lease.id));
     let inputs = state.read(move |rows| {
         let mut inputs = Vec::new();
-        for lease in gate_leases {
+        for (lease, results) in gate_leases {
             let kind = lease.task.get_kind();
             let input = rows.find_gate_task_input(lease.campaign, kind, lease.seeds.first)?;
-            inputs.extend(input.map(|input| (lease.id, input)));
+            let Some(mut input) = input else {
+                continue;
+            };
+            for (machine, result) in results {
+                // The store would ignore every record that rests on a discarded machine.
+                if rows.accepts_helpers(lease.campaign, &[machine])? {
+                    input.precomputed_results.push((machine, result));
+                }
+            }
+            inputs.push((lease.id, input));
         }
         Ok(inputs)
     });

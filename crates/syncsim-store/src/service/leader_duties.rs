@@ -92,6 +92,7 @@ async fn lead_farm(
         raft: raft.clone(),
         vote,
         shrink_states: Mutex::default(),
+        precomputed_results: Mutex::default(),
         task_queues: Mutex::new(TaskQueues::new(scheduler.clone())),
         scheduler,
         plan_sizes: node.plan_sizes.clone(),

@@ -15,6 +15,7 @@ use tokio::time::{Instant, timeout};
 
 use super::build_retention::{BuildRetention, TeamBuild};
 use super::plan_size_cache::PlanSizeCache;
+use super::precomputed_results::PrecomputedResults;
 use super::retention_state::RetentionState;
 use super::shrink_states::ShrinkStates;
 use super::task_queues::TaskQueues;
@@ -35,6 +36,7 @@ pub(crate) struct Leadership {
     pub(super) plan_sizes: Arc<PlanSizeCache>,
     pub(super) task_queues: Mutex<TaskQueues>,
     pub(super) shrink_states: Mutex<ShrinkStates>,
+    pub(super) precomputed_results: Mutex<PrecomputedResults>,
     pub(super) timeline: TimelineWriter,
     pub(super) started_at: Instant,
     /// Whether the silent holder of a saved lease counts as lost.
@@ -114,6 +116,10 @@ impl Leadership {
 
     pub(super) fn lock_shrink_states(&self) -> MutexGuard<'_, ShrinkStates> {
         self.shrink_states.lock().unwrap()
+    }
+
+    pub(super) fn lock_precomputed_results(&self) -> MutexGuard<'_, PrecomputedResults> {
+        self.precomputed_results.lock().unwrap()
     }
 
     pub(super) fn is_build_in_use(&self, build: &TeamBuild) -> bool {

@@ -11,6 +11,7 @@ pub(crate) mod leadership;
 mod night_counter;
 pub(crate) mod plan_size_cache;
 pub(crate) mod plan_size_estimation;
+mod precomputed_results;
 mod proposal;
 mod retention;
 mod retention_state;
@@ -287,6 +288,9 @@ impl RequestContext<'_> {
             (!batches.is_empty()).then(|| leadership.scheduler.begin_commit(worker_id));
         self.register_state_machine(&worker).await?;
         (leadership.lock_shrink_states()).record_request(&mut worker, &batches);
+        leadership
+            .lock_precomputed_results()
+            .record_request(&worker);
         if !batches.is_empty() {
             batches = leadership.scheduler.observe_batches(batches).await?;
             self.register_queue_machines(&mut batches).await?;
@@ -307,7 +311,7 @@ impl RequestContext<'_> {
             try_join_all(unsaved_leases.into_iter().map(save_lease)).await?;
         }
         leadership.lock_task_queues().attach_inputs(&mut response);
-        gate::attach_gate_inputs(&self.node.state, &mut response).await;
+        gate::attach_gate_inputs(&self.node.state, leadership, &mut response).await;
         let shrinks = leadership.lock_shrink_states().list_states(&response);
         shrink_states::attach_inputs(&self.node.state, shrinks, &mut response).await;
         timeline.record_response(worker_id, sequence, &response);

@@ -95,8 +95,8 @@ impl ShrinkStates {
 }
 
 impl RequestContext<'_> {
-    /// Saves the name of a machine that sends a state before it has saved any record. Another worker may
-    /// finish that shrink, and a discard must then find the machine.
+    /// Saves the name of a machine that sends a state or a precomputed result before it has saved any
+    /// record. Another worker may use that, and a discard must then find the machine.
     pub(super) async fn register_state_machine(
         &self,
         worker: &WorkerState,
@@ -105,11 +105,18 @@ impl RequestContext<'_> {
             let mut states = worker.shrink_states.iter();
             states.any(|(lease, _)| *lease == held.lease.id)
         });
-        let Some(held) = held else {
+        let results = worker.precomputed_results.iter();
+        let mut campaigns = Vec::from_iter(results.map(|result| result.campaign));
+        campaigns.extend(held.map(|held| held.lease.campaign));
+        if campaigns.is_empty() {
             return Ok(());
+        }
+        let machine = worker.machine;
+        // A campaign that has been deleted has no team.
+        let query = move |rows: &Rows| {
+            let find_team = |campaign| rows.find_team_to_register(campaign, machine).transpose();
+            campaigns.into_iter().find_map(find_team).transpose()
         };
-        let (campaign, machine) = (held.lease.campaign, worker.machine);
-        let query = move |rows: &Rows| rows.find_team_to_register(campaign, machine);
         if let (_, Some(team)) = self.node.state.read(query).await? {
             let name = worker.machine_name.clone();
             self.propose(Operation::AddQueueMachine {

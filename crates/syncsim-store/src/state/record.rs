@@ -149,7 +149,7 @@ impl Transaction<'_> {
         }
         for attempt in &batch.attempts {
             has_new_record |= match attempt.task {
-                TaskKind::Execute | TaskKind::Shrink => false,
+                TaskKind::Execute | TaskKind::Shrink | TaskKind::Precompute(..) => false,
                 TaskKind::CheckFiles(gate) => {
                     self.save_file_check_attempt(campaign, gate, attempt, machine)?
                 }

@@ -372,7 +372,10 @@ impl SeedState {
             TaskKind::Execute => self.slot.verdict.is_none(),
             TaskKind::Shrink => detail.shrink == ShrinkState::Pending,
             // A gate's tasks have rows of their own.
-            TaskKind::CheckFiles(_) | TaskKind::Judge(_) | TaskKind::JudgeThoroughly(_) => false,
+            TaskKind::CheckFiles(_)
+            | TaskKind::Judge(_)
+            | TaskKind::JudgeThoroughly(_)
+            | TaskKind::Precompute(..) => false,
         };
         let is_resend = |known: &AttemptRecord| {
             (known.task, known.execution_id) == (attempt.task, attempt.execution_id)

@@ -1,4 +1,4 @@
-//! Runs a gate's file check, or the judgement of one seed, on a slot's executors.
+//! Runs a gate's file check, or the judgement or a precomputation of one seed, on a slot's executors.
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
@@ -7,21 +7,23 @@ use syncsim_core::result::Outcome;
 use syncsim_executor::{ExecutorError, PlanSource};
 use syncsim_farm::document::Document;
 use syncsim_farm::id::{Digest, GateIndex};
-use syncsim_farm::limits::{MAX_JUDGEMENT_BYTES, MAX_PAYLOAD_BYTES};
+use syncsim_farm::limits::{MAX_JUDGEMENT_BYTES, MAX_PAYLOAD_BYTES, MAX_PRECOMPUTED_RESULT_BYTES};
 use syncsim_farm::message::{BuildKey, GateTaskInput, JudgementInput, Payload, Task};
 use syncsim_farm::record::{ConclusionClass, FileCheckRecord, JudgementOutcome, JudgementRecord};
-use syncsim_gate::GateError;
+use syncsim_gate::{BuildRole, GateError};
+use syncsim_generator::scenario::Scenario;
 use syncsim_runner::failure::Failure;
 use syncsim_runner::{Attempt, FailedAttempt};
 use syncsim_task::{InlineBackend, SharedExecutor, TaskEvent, TaskPurpose, TaskQueue};
 use syncsim_timeline::Purpose;
 use syncsim_triage::{
-    GateInputs, GateQueues, Judgement, QueueExecutor, check_saved_failures, judge_failure,
+    GateInputs, GateQueues, Judgement, KnownResult, QueueExecutor, check_saved_failures,
+    judge_failure, precompute_result,
 };
 
 use super::gate_cache::GateData;
 use super::shrink_job::ShrinkHost;
-use crate::backend::{Job, TaskOutcome};
+use crate::backend::{Job, TaskOutcome, find_precomputed_build};
 
 /// The farm repeats a failed task too, so a plan that is always killed gets nine attempts in all.
 const MAX_FAULT_COUNT: u32 = 3;
@@ -76,6 +78,7 @@ impl GateJob<'_> {
                 judgement
                     .and_then(|judgement| encode_judgement(gate, is_thorough, input, &judgement))
             }
+            (Task::Precompute { .. }, None) => self.precompute_result(),
             (task, _) => Err(GateJobError::Host(format!(
                 "the lease's input is not that of {task:?}"
             ))),
@@ -122,6 +125,7 @@ impl GateJob<'_> {
         let known_failures = known_failures.map_err(GateJobError::Input)?;
         let failure = self.create_failure(input).map_err(GateJobError::Input)?;
         let mut executor = self.create_executor(&inputs, Some(&failure));
+        self.add_precomputed_results(&mut executor);
         Ok(judge_failure(
             &mut executor,
             &failure,
@@ -131,19 +135,64 @@ impl GateJob<'_> {
         )?)
     }
 
+    fn precompute_result(&self) -> Result<TaskOutcome, GateJobError> {
+        let inputs = self.data.inputs.clone().map_err(GateJobError::Input)?;
+        let scenario = self.parse_scenario().map_err(GateJobError::Input)?;
+        let build = find_precomputed_build(self.job.task, &self.job.builds);
+        let role = build.and_then(|build| self.list_roles(build).next());
+        let role = role.ok_or_else(|| {
+            GateJobError::Input(format!("the gate lacks the build of {:?}", self.job.task))
+        })?;
+        let source = PlanSource::Seed(&scenario, self.job.seeds.first);
+        let result = precompute_result(&mut self.create_executor(&inputs, None), role, source)?;
+        let payload = result.and_then(|result| Payload::encode(&result).ok());
+        Ok(TaskOutcome::Precomputation(payload.filter(|payload| {
+            payload.count_bytes() <= MAX_PRECOMPUTED_RESULT_BYTES
+        })))
+    }
+
+    /// The judgement's record lists the machine of each, so that a discard repeats it.
+    fn add_precomputed_results(&self, executor: &mut QueueExecutor) {
+        for (machine, precomputed) in &self.input.precomputed_results {
+            let payload = precomputed.result.as_ref();
+            let Some(result) = payload.and_then(|it| it.decode::<KnownResult>().ok()) else {
+                continue;
+            };
+            for role in self.list_roles(&precomputed.build) {
+                if self.job.helpers.add_machine(*machine) {
+                    executor.add_known_result(role, result.clone());
+                }
+            }
+        }
+    }
+
+    fn list_roles(&self, build: &BuildKey) -> impl Iterator<Item = BuildRole> {
+        let spec = &self.input.spec;
+        [
+            (BuildRole::Baseline, &spec.baseline),
+            (BuildRole::Fixed, &spec.fixed_build),
+        ]
+        .into_iter()
+        .filter_map(move |(role, key)| (key.as_ref() == Some(build)).then_some(role))
+    }
+
+    fn parse_scenario(&self) -> Result<Scenario, String> {
+        let scenario = self.job.spec.scenario.parse();
+        scenario.map_err(|error| format!("invalid scenario: {error}"))
+    }
+
     fn create_failure(&self, input: &JudgementInput) -> Result<Failure, String> {
         let Outcome::Fail(violation) = &input.result.outcome else {
             return Err(format!("seed {} has not failed", input.result.seed));
         };
         let spec = &self.job.spec;
-        let scenario = spec.scenario.parse();
         let shrunk = input.shrunk_failure.parse();
         let executor = self.executors[0].1.lock_executor();
         Ok(Failure {
             seed: input.result.seed,
             build: spec.build,
             engine_options: Some(executor.get_build().get_options().clone()),
-            scenario: scenario.map_err(|error| format!("invalid scenario: {error}"))?,
+            scenario: self.parse_scenario()?,
             violation: (**violation).clone(),
             trace_hash: input.result.trace_hash,
             shrunk_failure: Some(

@@ -42,7 +42,9 @@ impl WorkerMetrics {
                 TaskOutcome::Attempt(Attempt::Failed(_)) => &self.failed_attempts,
                 TaskOutcome::Shrink(_) => &self.shrinks,
                 TaskOutcome::Output(_) => &self.queue_tasks,
-                TaskOutcome::FileCheck(_) | TaskOutcome::Judgement(_) => &self.gate_tasks,
+                TaskOutcome::FileCheck(_)
+                | TaskOutcome::Judgement(_)
+                | TaskOutcome::Precomputation(_) => &self.gate_tasks,
             };
             counter.inc();
         }

@@ -398,7 +398,7 @@ fn call_executor(
             return hangs.execute_seed(&mut executor.lock_executor(), job, source);
         }
         Task::Shrink { .. } => shrink_host.run_shrink(executor, job, source)?,
-        Task::Batch | Task::CheckFiles { .. } | Task::Judge { .. } => {
+        Task::Batch | Task::CheckFiles { .. } | Task::Judge { .. } | Task::Precompute { .. } => {
             let message = "the lease of a queue's or gate's task has no input";
             return Err(ExecutorError::Host(message.to_owned()));
         }

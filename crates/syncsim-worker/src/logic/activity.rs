@@ -185,7 +185,8 @@ fn add_output(event: &mut TaskEvent, output: &JobOutput) {
             TaskOutcome::Shrink(_)
             | TaskOutcome::Output(_)
             | TaskOutcome::FileCheck(_)
-            | TaskOutcome::Judgement(_) => continue,
+            | TaskOutcome::Judgement(_)
+            | TaskOutcome::Precomputation(_) => continue,
         };
         if is_execution {
             event.executions.push(cost);

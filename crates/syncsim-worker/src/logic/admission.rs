@@ -109,7 +109,9 @@ impl WorkerLogic {
         {
             self.cancel_job(index, now);
             let local = &mut self.leases[index];
-            if pressure == MemoryPressure::TooManyJobs {
+            if local.is_precomputation() {
+                local.remove_first_seed();
+            } else if pressure == MemoryPressure::TooManyJobs {
                 // The oldest job never stops, so the worker always progresses.
                 tracing::info!(
                     sample.used_bytes,
@@ -132,15 +134,17 @@ impl WorkerLogic {
         self.start_jobs(now);
     }
 
-    /// Returns the index of the lease whose job would lose the least work.
+    /// Returns the index of the lease whose job would lose the least work that is certain to be needed.
     fn find_youngest_job(&self) -> Option<usize> {
         let find_start = |(index, local): (usize, &LocalLease)| match local.progress {
-            LeaseProgress::Running { slot_index } => {
-                Some((self.slots[slot_index].busy_since, index))
-            }
+            LeaseProgress::Running { slot_index } => Some((
+                local.is_precomputation(),
+                self.slots[slot_index].busy_since,
+                index,
+            )),
             _ => None,
         };
         let starts = self.leases.iter().enumerate().filter_map(find_start);
-        starts.max().map(|(_, index)| index)
+        starts.max().map(|(_, _, index)| index)
     }
 }

@@ -90,6 +90,10 @@ impl LocalLease {
         matches!(self.progress, LeaseProgress::Running { .. })
     }
 
+    pub fn is_precomputation(&self) -> bool {
+        self.lease.task.get_kind().is_precomputation()
+    }
+
     /// Returns the seeds of its current or next job.
     pub fn select_job_seeds(&self) -> SeedRange {
         if self.is_exclusive || self.runs_single_seeds {

@@ -9,6 +9,7 @@ mod drain;
 mod local_lease;
 mod memory_budget;
 mod outbox;
+mod precomputation;
 mod state;
 
 use std::collections::BTreeMap;

@@ -140,6 +140,7 @@ impl Outbox {
                 record.helper_machines = helper_machines;
                 add_judgement(batch, record)
             }
+            TaskOutcome::Precomputation(_) => unreachable!("a precomputation has no record"),
         };
         open.size_bytes += RECORD_BYTES + text_bytes + helper_bytes;
         if open.size_bytes >= BATCH_BYTES {

@@ -10,7 +10,7 @@ use syncsim_farm::id::{CampaignId, LeaseId, WorkerId};
 use syncsim_farm::limits::{MAX_HELD_LEASE_COUNT, MAX_PAYLOAD_BYTES};
 use syncsim_farm::message::{
     BuildKey, BuildOffer, CampaignSpec, ExchangeRequest, ExchangeResponse, HeldLease, Lease,
-    MemoryShortage, Payload, QueueOwner, Task, Timing, WorkerState,
+    MemoryShortage, Payload, PrecomputedResult, QueueOwner, Task, Timing, WorkerState,
 };
 use tokio::time::Instant;
 
@@ -33,6 +33,8 @@ const LONG_JOB_DURATION: Duration = Duration::from_secs(1);
 const SHARING_TIMEOUT: Duration = Duration::from_secs(2);
 /// Specifications without a lease are forgotten beyond this count.
 const MAX_CAMPAIGN_COUNT: usize = 64;
+/// So many precomputed results take at most 1 MiB of a request.
+const MAX_SENT_RESULT_COUNT: usize = 16;
 
 #[derive(Clone, Default)]
 pub(super) struct Slot {
@@ -76,6 +78,9 @@ pub(super) struct WorkerLogic {
     /// Those that the leader has not confirmed, and how many of them the latest request has.
     pub memory_shortages: Vec<MemoryShortage>,
     sent_shortage_count: usize,
+    /// The same for the results of precomputations.
+    pub precomputed_results: Vec<PrecomputedResult>,
+    sent_result_count: usize,
     pub drain: Option<Drain>,
     /// When the worker last had work, or a reason to expect some.
     pub active_at: Instant,
@@ -101,6 +106,8 @@ impl WorkerLogic {
             is_waiting_for_memory: false,
             memory_shortages: Vec::new(),
             sent_shortage_count: 0,
+            precomputed_results: Vec::new(),
+            sent_result_count: 0,
             drain: None,
             active_at: now,
             options,
@@ -191,6 +198,7 @@ impl WorkerLogic {
             }
         });
         self.sent_shortage_count = self.memory_shortages.len().min(MAX_HELD_LEASE_COUNT);
+        self.sent_result_count = self.precomputed_results.len().min(MAX_SENT_RESULT_COUNT);
         let mut worker = WorkerState {
             id: self.id,
             sequence: self.sequence,
@@ -225,6 +233,7 @@ impl WorkerLogic {
             displaceable_job_count: (job_count - short_job_count).saturating_sub(shared_count),
             activity: Some(self.activity.create_activity(now)),
             triage_version: self.options.triage_version,
+            precomputed_results: self.precomputed_results[..self.sent_result_count].to_vec(),
         };
         if self.refuses_leases() || self.is_waiting_for_memory {
             worker.prefetch_count = 0;
@@ -262,6 +271,8 @@ impl WorkerLogic {
         self.activity.confirm_request(now);
         self.memory_shortages
             .drain(..std::mem::take(&mut self.sent_shortage_count));
+        self.precomputed_results
+            .drain(..std::mem::take(&mut self.sent_result_count));
         self.has_urgent_update |= self.outbox.has_sealed_batch();
         for local in &mut self.leases {
             if local.progress == LeaseProgress::Announced {
@@ -376,6 +387,9 @@ impl WorkerLogic {
             if self.drain.is_some() && !outcome.is_pass() {
                 return;
             }
+            if self.leases[index].is_precomputation() {
+                return self.end_precomputation(index, outcome);
+            }
             if outcome.is_killed() {
                 match self.handle_kill(index, has_kernel_kill, now) {
                     KillHandling::CountAttempt => {}
@@ -464,11 +478,12 @@ impl WorkerLogic {
             self.advance_drain(now);
         } else if !self.outbox.is_full() {
             self.fill_slots(now);
+            self.cancel_blocking_precomputations(now);
         }
         self.has_urgent_update |= was_waiting_for_memory && !self.is_waiting_for_memory;
     }
 
-    fn fill_slots(&mut self, now: Instant) {
+    pub fn fill_slots(&mut self, now: Instant) {
         let job_count = self.options.job_count as usize;
         let mut running_count = self.count_running_jobs();
         // While a task waits to run alone, no other job starts.

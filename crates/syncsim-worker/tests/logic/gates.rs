@@ -15,6 +15,10 @@ fn create_baseline_offer() -> BuildOffer {
 
 /// Starts a worker, optionally with the baseline, and grants it a gate's task for `seed`.
 async fn start_gate_task(seed: u64, has_baseline: bool) -> Leader {
+    start_task(Task::CheckFiles { gate: GateIndex(0) }, seed, has_baseline).await
+}
+
+async fn start_task(task: Task, seed: u64, has_baseline: bool) -> Leader {
     let mut leader = Leader::start(&[]).await;
     let offer = create_baseline_offer();
     let input = GateTaskInput {
@@ -26,6 +30,7 @@ async fn start_gate_task(seed: u64, has_baseline: bool) -> Leader {
             sample_count: 0,
         },
         judgement: None,
+        precomputed_results: Vec::new(),
     };
     if has_baseline {
         let response = ExchangeResponse {
@@ -45,7 +50,7 @@ async fn start_gate_task(seed: u64, has_baseline: bool) -> Leader {
             .all(|it| *it == BuildState::Ready)
     };
     let lease = Lease {
-        task: Task::CheckFiles { gate: GateIndex(0) },
+        task,
         ..create_lease(1, seed, 1)
     };
     let response = ExchangeResponse {
@@ -114,4 +119,43 @@ async fn drain_returns_triage_at_once() {
     leader.confirm_until_idle().await;
     assert_eq!(leader.list_started_seeds(), [ENDLESS_SEED]);
     assert!(started_at.elapsed() < Duration::from_secs(1));
+}
+
+const PRECOMPUTATION: Task = Task::Precompute {
+    gate: GateIndex(0),
+    build_index: 0,
+};
+
+#[tokio::test(start_paused = true)]
+async fn failed_precomputation_counts_no_attempt_and_is_reported_until_a_reply_confirms_it() {
+    for seed in [KILLED_SEED, KERNEL_KILLED_SEED, TIMEOUT_SEED] {
+        let mut leader = start_task(PRECOMPUTATION, seed, true).await;
+        let expected = PrecomputedResult {
+            campaign: CAMPAIGN,
+            seed: Seed(seed),
+            build: BuildKey::from(&create_baseline_offer()),
+            result: None,
+        };
+        // The first reply is lost.
+        drop(leader.receive_until(|it| it.worker.leases.is_empty()).await);
+        let (request, reply) = leader.receive_until(|_| true).await;
+        assert_eq!(request.worker.precomputed_results, [expected]);
+        assert!(request.batches.is_empty() && request.worker.memory_shortages.is_empty());
+        reply.send(ExchangeResponse::default()).unwrap();
+        let (request, _) = leader.receive_until(|_| true).await;
+        assert_eq!(request.worker.precomputed_results, []);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn precomputation_yields_to_a_task_that_must_run_alone() {
+    let mut leader = start_task(PRECOMPUTATION, ENDLESS_SEED, true).await;
+    let response = ExchangeResponse {
+        leases: vec![create_lease(2, FRAGILE_SEED, 1)],
+        ..Default::default()
+    };
+    let (_, reply) = leader.receive_until(|_| true).await;
+    reply.send(response).unwrap();
+    let requests = leader.confirm_until_idle().await;
+    assert_eq!(list_reported_seeds(&requests), (vec![FRAGILE_SEED], vec![]));
 }

@@ -3,6 +3,7 @@ mod confinement;
 mod faults;
 pub(super) mod fixture;
 mod gates;
+mod long_seeds;
 mod losses;
 mod machines;
 mod memory;

@@ -73,7 +73,7 @@ impl Rows {
     }
 
     /// Returns whether a record of `campaign` may rest on the results of `machines`.
-    pub(super) fn accepts_helpers(
+    pub fn accepts_helpers(
         &self,
         campaign: CampaignId,
         machines: &[MachineId],

@@ -137,7 +137,11 @@ impl Rows {
         let mut input = GateTaskInput {
             spec: gate.spec.clone(),
             judgement: None,
+            precomputed_results: Vec::new(),
         };
+        if kind.is_precomputation() {
+            return Ok(Some(input));
+        }
         if kind == TaskKind::CheckFiles(index) {
             return Ok((gate.file_check == FileCheckState::Pending).then_some(input));
         }
