@@ -18,7 +18,7 @@ use syncsim_task::{
     SharedExecutor, TaskEnd, TaskEvent, TaskOperation, TaskOutput, TaskPurpose, TaskQueue,
     run_task, shrink_plan,
 };
-use syncsim_triage::{QueueExecutor, check_saved_failures, judge_failure};
+use syncsim_triage::{QueueExecutor, check_saved_failures, judge_failure, precompute_result};
 
 use crate::fixture::{SCENARIO, create_build, execute_source, get_source, start_executor};
 
@@ -264,6 +264,33 @@ fn seed_is_shrunk_and_judged_on_the_executors_of_two_builds() {
             "{conclusion:?}"
         );
     }
+}
+
+#[test]
+fn precomputed_result_replaces_only_the_execution_of_its_plan_on_its_build() {
+    let (queue, backend) = create_faulty_queue(0, &[]);
+    let count_executions = || backend.timeout_factors.lock().unwrap().len();
+    let build = (queue.clone(), queue.describe_engine().unwrap());
+    let other_build = Some(build.clone());
+    let mut executor =
+        QueueExecutor::new(Default::default(), build, other_build.clone(), other_build);
+    let [plan, other_plan] = [1, 2].map(|seed| queue.resolve_plan(get_source(seed)).unwrap());
+    let expected = executor.execute_plan(BuildRole::Baseline, &plan, None);
+    let known = precompute_result(&mut executor, BuildRole::Baseline, get_source(1));
+    executor.add_known_result(BuildRole::Baseline, known.unwrap().unwrap());
+    assert_eq!(count_executions(), 2);
+    assert_eq!(
+        executor.execute_plan(BuildRole::Baseline, &plan, None),
+        expected
+    );
+    assert_eq!(count_executions(), 2);
+    for (role, plan) in [
+        (BuildRole::Fixed, &plan),
+        (BuildRole::Baseline, &other_plan),
+    ] {
+        executor.execute_plan(role, plan, None).unwrap();
+    }
+    assert_eq!(count_executions(), 4);
 }
 
 #[test]
