@@ -41,20 +41,23 @@ A regression is compared with none of those, because the gate has shown that the
 ## When a problem is fixed
 
 Absence is no evidence: a problem of 1 seed in 50,000 is absent from a third of the nights. Executing each example on each later build would be exact, but needs workers for a read.
-The gate already does that for known failures, so the summary keeps those results. For other problems we use the exact test that k failures all fall into the n earlier seeds, at 0.001.
+The gate already does that for known failures, so the summary keeps those results, which can refute a fix. To confirm one, we use the exact test that k failures all fall into the n earlier seeds, at 0.001.
 
 | Simpler rule | Counterexample, which is now a test |
 | --- | --- |
 | The rate of all its campaigns | A frequent bug is fixed, and a rare one with its signature stays. |
 | The rate of its last campaign | One of many campaigns of 20 seeds hits a rare bug, whose rate then seems to be 5%. |
 | Count all later seeds | The fixed seeds of a job for each commit count again each time. A seed that fails otherwise masks the problem. |
-| Any pass of its file | The file passed while the problem still occurred, so it was not the whole problem. |
+| A pass of its file | A change of timing moves a bug beyond its file in [2 of 228 replays](bug-committed-file-passes-on-rebuild.md). The file may also not be the whole problem. |
 | The absence of its ID | Its campaign did not shrink, or only partly. The next build's minimal plans had other signatures and got another ID, so a bug that still failed was `fixed`. |
 | Only an occurrence marks a build | The gate found that the file still fails, and a second campaign of that build had no gate and passed. |
 
 An independent test found the last two. A summary now has each problem's symptoms, and any later failure with one of them invalidates the evidence before it. The cost is that two bugs
 with one symptom are confirmed only together. All engine errors count as one symptom, because renaming a function changes their kind.
 Failures of other symptoms can mask exactly the problem's seeds, so passes count only if the gate has run extra plans for those failures.
+
+A passing file first meant `fixed`, and now only `unconfirmed` with that evidence. We considered counting it as a factor of 1 in 100, so that seeds would need only 0.1. But that rate is of frequent reference bugs,
+and a rare bug, the only kind that needs the factor, depends more on timing. The cost is that a problem with one failure, or with only masked ones, stays `unconfirmed`.
 
 Engine options are no part of a workload. An option is a usual way to fix a bug, and the store does not know a build's options. Labels must separate such campaigns.
 
@@ -67,7 +70,12 @@ The files are written before the baseline changes. After the other order, an int
 The accepted campaign cannot be deleted, so the baseline needs no reference of its own to the build.
 
 The last complete gate alone let a regression through: an export that repeats an earlier gate, or that judges on the client, leaves no result on the farm. Any gate with a regression
-or without a result now requires `--force`.
+or without a result now requires `--force`. A gate that exceeds the farm's size limit first left no trace there, so its client now marks the campaign before it judges.
+A canceled placeholder gate would have needed no new request, but every reader of a gate expects its inputs.
+
+An acceptance first outlasted a discard, so the failures that a faulty machine had hidden counted as old ones. It now has its campaign's revision, and `--baseline @accepted` refuses any other.
+Deleting the acceptance would let the campaign expire, and lose the reason for the error. Accepting an unchanged result automatically would save a command after most discards,
+but equal counts do not show equal failures. A campaign that was submitted before the revision keeps that baseline; an old failure without a file still needs review there.
 
 `--baseline @accepted` without an acceptance is an error. Running without a baseline would be safe, but would hide a wrong team in the client's configuration.
 

@@ -64,11 +64,11 @@ pub enum ProblemState {
     Fixed,
 }
 
-/// Why a problem is fixed.
+/// What indicates that a problem is fixed.
 #[derive(Clone, Debug, PartialEq, Serialize)]
 #[serde(tag = "kind", rename_all = "snake_case")]
 pub enum FixEvidence {
-    /// Its known failures pass on the build of this campaign.
+    /// Its known failures pass on the build of this campaign. That does not confirm the fix.
     KnownFailurePasses { campaign_id: String },
     /// The probability is that of finding it in none of these seeds, had its rate not changed.
     PassingSeeds { seed_count: u64, probability: f64 },
@@ -79,7 +79,7 @@ pub struct ProblemHistory {
     pub id: String,
     pub title: String,
     pub state: ProblemState,
-    /// It is present if `state` is `Fixed`.
+    /// `PassingSeeds` if `state` is `Fixed`. It may be `KnownFailurePasses` if `state` is `Unconfirmed`.
     pub evidence: Option<FixEvidence>,
     pub first_campaign_id: String,
     pub first_seen_at: String,
@@ -204,7 +204,8 @@ impl ProblemHistory {
     pub fn explain_state(&self) -> String {
         match (&self.evidence, self.state) {
             (Some(FixEvidence::KnownFailurePasses { campaign_id }), _) => format!(
-                "Fixed: its known failure passes on the build of campaign {campaign_id}, and it has not recurred."
+                "Unconfirmed: its known failure passes on the build of campaign {campaign_id}, but a change of timing can \
+                 cause that too. More seeds of its scenario must pass to confirm a fix."
             ),
             (Some(FixEvidence::PassingSeeds { seed_count, .. }), _) => format!(
                 "Fixed: {} passed on later builds, which its earlier rate would give less than once in 1,000.",

@@ -49,12 +49,13 @@ pub async fn accept_campaign(arguments: &AcceptArguments) -> CliResult<ExitStatu
     let campaign = arguments.target.campaign;
     let options = &arguments.target.client;
     let client = FarmConnection::open(&options.farm, options.retry_timeout)?.client;
-    let summary = load_current_summary(&client, campaign).await?;
+    let (summary, has_client_gate) = load_current_summary(&client, campaign).await?;
     summary
         .check_acceptance(campaign, arguments.force)
         .map_err(ClientError::from)?;
     if !arguments.force {
-        check_gates(campaign, &client.get_campaign(campaign).await?.gates)?;
+        let gates = client.get_campaign(campaign).await?.gates;
+        check_gates(campaign, &gates, has_client_gate)?;
     }
     let files = write_known_failures(&client, arguments, &summary).await?;
     client
@@ -77,10 +78,11 @@ pub async fn accept_campaign(arguments: &AcceptArguments) -> CliResult<ExitStatu
     Ok(ExitStatus::Success)
 }
 
+/// Also returns whether a client has run a gate that the farm could not take.
 async fn load_current_summary(
     client: &FarmClient,
     campaign: CampaignId,
-) -> CliResult<CampaignSummary> {
+) -> CliResult<(CampaignSummary, bool)> {
     let entry = tokio::time::timeout(SUMMARY_TIMEOUT, wait_for_summary(client, campaign)).await;
     let entry = entry.map_err(|_| {
         CliError::Incomplete(format!(
@@ -96,29 +98,30 @@ async fn load_current_summary(
     } else {
         "its exit status is 4, because it has not ended"
     };
-    entry.summary.filter(|_| entry.is_current).ok_or_else(|| {
+    let summary = entry.summary.filter(|_| entry.is_current).ok_or_else(|| {
         CliError::InvalidInput(format!("campaign {campaign} cannot be accepted: {reason}"))
-    })
+    })?;
+    Ok((summary, entry.has_client_gate))
 }
 
 /// The summary reports one gate, but the user may have reviewed another: an export that repeats an earlier gate
 /// changes nothing on the farm, and a client that takes a gate over cancels it there.
-fn check_gates(campaign: CampaignId, gates: &[GateStatus]) -> CliResult<()> {
-    for gate in gates {
-        let counts = gate.counts;
-        let reason = if gate.state == GateState::Canceled {
-            "was canceled or ended on a client, so the farm lacks its result"
-        } else if gates.len() > 1 && counts.regression_count + counts.new_count > 0 {
-            "has a regression or a new failure"
-        } else {
-            continue;
-        };
-        return Err(CliError::InvalidInput(format!(
-            "campaign {campaign} cannot be accepted: one of its gates {reason}; pass --force to accept it with \
-             the result of its last complete gate"
-        )));
-    }
-    Ok(())
+fn check_gates(campaign: CampaignId, gates: &[GateStatus], has_client_gate: bool) -> CliResult<()> {
+    let has_new_failure =
+        |gate: &GateStatus| gate.counts.regression_count + gate.counts.new_count > 0;
+    let reason = if has_client_gate {
+        "was too large for the farm and ran on a client, so the farm lacks its result"
+    } else if gates.iter().any(|gate| gate.state == GateState::Canceled) {
+        "was canceled or ended on a client, so the farm lacks its result"
+    } else if gates.len() > 1 && gates.iter().any(has_new_failure) {
+        "has a regression or a new failure"
+    } else {
+        return Ok(());
+    };
+    Err(CliError::InvalidInput(format!(
+        "campaign {campaign} cannot be accepted: one of its gates {reason}; review that gate's result, and pass \
+         --force to accept the campaign with the result that the farm has"
+    )))
 }
 
 /// Writes the example of each problem that is neither known nor explained.

@@ -59,7 +59,7 @@ pub async fn download_accepted_build(
     if arguments.baseline.as_deref().map(Path::as_os_str) != Some(ACCEPTED_BASELINE_NAME.as_ref()) {
         return Ok(None);
     }
-    let create_error = |reason| {
+    let create_error = |reason: &str| {
         CliError::InvalidInput(format!(
             "cannot use --baseline {ACCEPTED_BASELINE_NAME}: {reason}"
         ))
@@ -71,9 +71,18 @@ pub async fn download_accepted_build(
              `syncsim campaign accept`",
         )
     })?;
+    let campaign = acceptance.campaign;
+    // The gate would take each further failure of that build for an old one.
+    if client.get_campaign(campaign).await?.overview.revision != acceptance.revision {
+        return Err(create_error(&format!(
+            "campaign {campaign} was revised after its acceptance, such as by a discard or a failed audit, so its \
+             build may have failures that nobody has reviewed; run `syncsim campaign wait {campaign}`, review the \
+             result, and pass that or another campaign to `syncsim campaign accept`"
+        )));
+    }
     print_diagnostic(format_args!(
-        "The baseline is build {} of campaign {}",
-        acceptance.build, acceptance.campaign
+        "The baseline is build {} of campaign {campaign}",
+        acceptance.build
     ));
     let blobs = client.download_and_store_blobs(acceptance.build, store_blob);
     Ok(Some(Build::from_blobs(blobs.await?, None)?))

@@ -59,6 +59,8 @@ impl<'a> GateLocation<'a> {
                 print_warning(format_args!(
                     "the gate runs on this machine, because {error}"
                 ));
+                // Otherwise `campaign accept` would use the result of another gate, or of none.
+                client.record_client_gate(status.overview.id).await?;
                 return Ok(Some(Self::ThisMachine(gate)));
             }
             if needs_restart {

@@ -4,6 +4,7 @@ use serde_json::{Value, json};
 
 use crate::farm::FarmGuard;
 use crate::problems::{KNOWN_BUG, NEW_BUG, list_problems};
+use crate::workers::{start_store, start_worker};
 use crate::workspace::{Workspace, assert_contains, wait_until};
 
 const FARM: &str = "--farm farm/clients/notes";
@@ -129,10 +130,17 @@ fn problem_is_followed_from_its_regression_through_its_acceptance_to_its_fix() {
         &workspace.read_text("history.html"),
         &format!("id=\"problem-{id}\""),
     );
-    assert_contains(
-        &workspace.run_command(&format!("history {FARM}"), 0).stdout,
-        &format!("{id}  fixed"),
-    );
+    let assert_state = |state: &str| {
+        read_history(&workspace, "");
+        let text = workspace.run_command(&format!("history {FARM}"), 0).stdout;
+        assert_contains(&text, &format!("{id}  {state}"));
+    };
+    // The passing file confirms no fix, and the regression of the fourth night may mask the problem.
+    assert_state("unconfirmed");
+    for night in 5..=7 {
+        assert_eq!(run_night(&workspace, night, &[], GATE).1, 0);
+    }
+    assert_state("fixed");
 
     let save =
         format!("history {FARM} --problem {id} --label night=2 --save-example saved/example.json");
@@ -168,6 +176,67 @@ fn problem_is_followed_from_its_regression_through_its_acceptance_to_its_fix() {
         [&json!([]), &Value::Null]
     );
     workspace.run_command(&format!("campaign accept {green} {other_team}"), 2);
+}
+
+#[test]
+fn revised_campaign_is_no_baseline_until_it_is_accepted_again() {
+    let workspace = Workspace::new();
+    let _guard = start_store(&workspace);
+    workspace.write_file("known/README.md", "");
+    let worker = start_worker(&workspace, "suspect");
+    let run = "run --farm farm --scenario small.toml --seed-count 2 --timeout 5m --overwrite --output-directory out";
+    let campaign = workspace.run_json_command(run, 0)["campaign_id"].take();
+    let campaign = campaign.as_str().unwrap();
+    let accept = format!("campaign accept {campaign} --farm farm");
+    workspace.run_command(&accept, 0);
+    drop(worker);
+
+    workspace.run_command("farm discard-results farm --machine suspect", 0);
+    let submit = format!("campaign submit --farm farm --scenario small.toml --seed-count 2 {GATE}");
+    let assert_refusal = || {
+        let stderr = workspace.run_command(&submit, 2).stderr;
+        assert_contains(&stderr, "was revised after its acceptance");
+        assert_contains(&stderr, "syncsim campaign accept");
+    };
+    assert_refusal();
+    let _worker = start_worker(&workspace, "healthy");
+    workspace.run_command(&format!("campaign wait {campaign} --farm farm"), 0);
+    assert_refusal();
+    workspace.run_command(&accept, 0);
+    workspace.run_command(&format!("{run} {GATE}"), 0);
+}
+
+#[test]
+fn campaign_with_a_gate_that_exceeds_the_farms_limit_needs_force() {
+    let workspace = Workspace::new();
+    let _guard = start_farm(&workspace);
+    let run = format!("run {FARM} --scenario small.toml --seed-count 2 --timeout 5m");
+    workspace.run_command(
+        &format!("{run} --engine-option bug=duplicate_applied --output-directory old"),
+        1,
+    );
+    let name = &workspace.list_directory("old/failures")[0];
+    let mut failure = workspace.read_json(&format!("old/failures/{name}"));
+    // Hexadecimal digits of a hash compress only to half of their size.
+    let digests = (0..250_000u32).map(|index| blake3::hash(&index.to_le_bytes()).to_string());
+    failure["shrunk_failure"]["message"] = String::from_iter(digests).into();
+    workspace.write_file("known/large.json", &failure.to_string());
+
+    let run = format!("{run} --known-failures known --output-directory out");
+    assert_contains(
+        &workspace.run_command(&run, 0).stderr,
+        "the gate runs on this machine",
+    );
+    let campaign = workspace.read_json("out/summary.json")["campaign_id"].take();
+    let accept = format!("campaign accept {} {FARM}", campaign.as_str().unwrap());
+    let stderr = workspace.run_command(&accept, 2).stderr;
+    assert_contains(&stderr, "too large for the farm");
+    assert_contains(&stderr, "--force");
+    assert_eq!(
+        read_history(&workspace, "")["accepted_campaign_id"],
+        Value::Null
+    );
+    workspace.run_command(&format!("{accept} --force"), 0);
 }
 
 #[test]

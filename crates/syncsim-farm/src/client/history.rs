@@ -68,6 +68,12 @@ impl FarmClient {
         self.call_leader(&request).await.map(drop)
     }
 
+    /// Afterwards, `campaign accept` needs `--force` for `campaign`.
+    pub async fn record_client_gate(&self, campaign: CampaignId) -> Result<(), ClientError> {
+        let request = Request::RecordClientGate { campaign };
+        self.call_leader(&request).await.map(drop)
+    }
+
     pub async fn find_acceptance(&self) -> Result<Option<Acceptance>, ClientError> {
         match self.call_leader(&Request::GetAcceptance).await? {
             Response::Acceptance(acceptance) => Ok(acceptance),

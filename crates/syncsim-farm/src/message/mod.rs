@@ -182,6 +182,8 @@ pub enum Request {
     },
     /// Answer: `Acceptance`, which is `None` until the team has accepted a campaign.
     GetAcceptance,
+    /// Records that the client runs a gate of the campaign whose inputs exceed the farm's limit. Answer: `Done`.
+    RecordClientGate { campaign: CampaignId },
 }
 
 impl Request {
@@ -205,6 +207,7 @@ impl Request {
             | Self::GetProblemExample { .. }
             | Self::AcceptCampaign { .. }
             | Self::GetAcceptance
+            | Self::RecordClientGate { .. }
             | Self::GetGateData { .. }
             | Self::ListJudgements { .. } => ProtocolVersion(5),
             Self::ExchangeTasks(request) if request.owner.is_some() => ProtocolVersion(5),
@@ -292,6 +295,7 @@ impl Request {
             | Self::GetProblemExample { .. }
             | Self::AcceptCampaign { .. }
             | Self::GetAcceptance
+            | Self::RecordClientGate { .. }
             | Self::ListJudgements { .. }
             | Self::GetFarmStatus => matches!(identity, Identity::Client { .. }),
         }

@@ -131,6 +131,8 @@ pub struct HistoryEntry {
     pub is_current: bool,
     /// Whether the leader will replace `summary`, without a further change of the campaign.
     pub is_pending: bool,
+    /// Whether a client has run a gate that the farm could not take. The summary lacks its result.
+    pub has_client_gate: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -157,4 +159,6 @@ pub struct HistoryPage {
 pub struct Acceptance {
     pub campaign: CampaignId,
     pub build: BuildDigest,
+    /// The campaign's revision at its acceptance. A later one may have failures that nobody has reviewed.
+    pub revision: u64,
 }

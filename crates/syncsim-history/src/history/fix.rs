@@ -5,12 +5,13 @@
 //!
 //! | First row that applies to them | State |
 //! | --- | --- |
-//! | The last result of the problem's known failures is a pass, which they did not have at its last occurrence | `Fixed` |
 //! | So many seeds of its workload pass that its rate makes their passes improbable | `Fixed` |
+//! | The last result of the problem's known failures is a pass, which they did not have at its last occurrence | `Unconfirmed` |
 //! | One has its workload | `Unconfirmed` |
 //! | Otherwise | `Open` |
 //!
-//! The first two rows use only the campaigns that [`list_conclusive_entries`] returns.
+//! The first two rows use only the campaigns that [`list_conclusive_entries`] returns. A known failure that passes confirms
+//! no fix, because a change of timing can move its bug beyond its plan.
 
 use std::collections::BTreeSet;
 
@@ -120,6 +121,23 @@ pub(super) fn decide_state<'a>(
     let conclusive =
         list_conclusive_entries(entries, earlier.len(), problem, &last_summary.engine_name);
 
+    let find_comparable = |entry: &'a HistoryEntry| {
+        let summary = entry.summary.as_ref();
+        summary.filter(|it| {
+            entry.is_current
+                && it.engine_name == last_summary.engine_name
+                && it.workload == last_summary.workload
+        })
+    };
+    let seed_count = count_distinct_passes(conclusive.iter().copied().filter_map(find_comparable));
+    let probability = compute_absence_probability(earlier, occurrences, seed_count);
+    if probability <= MAX_FIX_PROBABILITY {
+        let evidence = FixEvidence::PassingSeeds {
+            seed_count,
+            probability,
+        };
+        return (ProblemState::Fixed, Some(evidence));
+    }
     // A file that passed beside an occurrence is not the whole problem.
     let showing = earlier.iter().filter(|entry| shows_problem(entry));
     let earlier_result = find_last_file_result(showing, problem).map(|(_, result)| result);
@@ -129,29 +147,13 @@ pub(super) fn decide_state<'a>(
     {
         let campaign_id = id.to_string();
         let evidence = FixEvidence::KnownFailurePasses { campaign_id };
-        return (ProblemState::Fixed, Some(evidence));
+        return (ProblemState::Unconfirmed, Some(evidence));
     }
-    let find_comparable = |entry: &'a HistoryEntry| {
-        let summary = entry.summary.as_ref();
-        summary.filter(|it| {
-            entry.is_current
-                && it.engine_name == last_summary.engine_name
-                && it.workload == last_summary.workload
-        })
-    };
-    if later.iter().find_map(find_comparable).is_none() {
-        return (ProblemState::Open, None);
+    if later.iter().find_map(find_comparable).is_some() {
+        (ProblemState::Unconfirmed, None)
+    } else {
+        (ProblemState::Open, None)
     }
-    let seed_count = count_distinct_passes(conclusive.into_iter().filter_map(find_comparable));
-    let probability = compute_absence_probability(earlier, occurrences, seed_count);
-    if probability > MAX_FIX_PROBABILITY {
-        return (ProblemState::Unconfirmed, None);
-    }
-    let evidence = FixEvidence::PassingSeeds {
-        seed_count,
-        probability,
-    };
-    (ProblemState::Fixed, Some(evidence))
 }
 
 /// A seed that fails otherwise may mask the problem, and a repeated seed tests nothing new.

@@ -5,6 +5,7 @@ use syncsim_farm::id::{Digest, SeedRange};
 use syncsim_farm::message::{
     CampaignCounts, CampaignState, CampaignSummary, FileResult, ProblemSummary,
 };
+use syncsim_report::history::FixEvidence;
 use syncsim_report::history::ProblemState::{self, Fixed, Open, Unconfirmed};
 use syncsim_runner::BuildDigest;
 
@@ -83,6 +84,7 @@ impl Night {
             summary: Some(summary),
             is_current: self.is_current,
             is_pending: false,
+            has_client_gate: false,
         }
     }
 }
@@ -100,6 +102,16 @@ fn assert_state(nights: &[Night], expected: ProblemState) {
     let problem = follow_problem(nights);
     assert_eq!(problem.state, expected);
     assert_eq!(problem.evidence.is_some(), expected == Fixed);
+}
+
+#[track_caller]
+fn assert_unconfirmed_with_passing_file(nights: &[Night]) {
+    let problem = follow_problem(nights);
+    assert_eq!(problem.state, Unconfirmed);
+    assert!(matches!(
+        problem.evidence,
+        Some(FixEvidence::KnownFailurePasses { .. })
+    ));
 }
 
 fn use_other_workload(summary: &mut CampaignSummary) {
@@ -144,14 +156,15 @@ fn absence_from_a_different_or_doubtful_campaign_is_no_fix() {
 }
 
 #[test]
-fn known_failure_decides_what_seeds_cannot() {
+fn known_failure_refutes_a_fix_but_confirms_none() {
     let pass_file = |it: &mut CampaignSummary| it.file_results.push((PROBLEM, FileResult::Passing));
     let passing = SMALL.with_change(pass_file);
     let failing = GREEN.with_change(|it| it.file_results.push((PROBLEM, FileResult::Failing)));
     let changed = SMALL.with_change(|it| it.file_results.push((PROBLEM, FileResult::Changed)));
-    assert_state(&[RED, passing], Fixed);
+    assert_unconfirmed_with_passing_file(&[RED, passing]);
+    assert_state(&[RED, passing, GREEN], Fixed);
     // The team has moved the file to its regression tests.
-    assert_state(&[RED, failing, passing, SMALL], Fixed);
+    assert_unconfirmed_with_passing_file(&[RED, failing, passing, SMALL]);
     assert_state(&[RED, failing], Open);
     assert_state(&[RED, passing, failing], Open);
     assert_state(&[RED, passing, changed], Unconfirmed);
@@ -200,7 +213,7 @@ fn failure_that_may_mask_the_problem_leaves_only_its_file_as_evidence() {
         replace_problem(it, 1, ProblemStatus::New);
         add_passing_file(it);
     });
-    assert_state(&[RED, with_file], Fixed);
+    assert_unconfirmed_with_passing_file(&[RED, with_file]);
 }
 
 #[test]

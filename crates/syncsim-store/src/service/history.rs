@@ -62,6 +62,16 @@ impl RequestContext<'_> {
         Ok(Response::Done)
     }
 
+    pub(super) async fn record_client_gate(
+        &self,
+        campaign: CampaignId,
+    ) -> Result<Response, FarmError> {
+        let team = self.get_team()?;
+        self.propose(Operation::RecordClientGate { team, campaign })
+            .await?;
+        Ok(Response::Done)
+    }
+
     pub(super) async fn get_acceptance(&self) -> Result<Response, FarmError> {
         let team = self.get_team()?;
         let acceptance = self.read(move |rows| Ok(rows.find_acceptance(&team)?));

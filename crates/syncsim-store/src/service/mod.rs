@@ -204,6 +204,7 @@ impl RequestContext<'_> {
                 is_forced,
             } => self.accept_campaign(campaign, source, is_forced).await,
             Request::GetAcceptance => self.get_acceptance().await,
+            Request::RecordClientGate { campaign } => self.record_client_gate(campaign).await,
             Request::CancelCampaign { campaign } => self.cancel_campaign(campaign).await,
             Request::DeleteCampaign { campaign } => self.delete_campaign(campaign).await,
             Request::ListVerdicts {

@@ -91,6 +91,9 @@ pub(crate) struct Campaign {
     /// Whether it has expired without a problem, whose example would need `build`.
     #[serde(default, with = "since_version_5")]
     pub(super) has_released_build: bool,
+    /// See [`syncsim_farm::message::HistoryEntry::has_client_gate`].
+    #[serde(default, with = "since_version_5")]
+    pub(super) has_client_gate: bool,
 }
 
 impl Campaign {
@@ -126,6 +129,7 @@ impl Campaign {
             protocol_version: Some(spec.protocol_version),
             gates: Vec::new(),
             has_released_build: false,
+            has_client_gate: false,
             shrink_order: ShrinkOrder::for_spec(spec),
             remaining_millis: spec
                 .duration

@@ -105,6 +105,10 @@ pub(crate) enum Operation {
     /// Removes a bounded number of the campaign's rows, and leaves the rest to `CollectGarbage`.
     ExpireCampaign(Expiry),
     RemoveExpiredCampaign(CampaignId),
+    RecordClientGate {
+        team: TeamName,
+        campaign: CampaignId,
+    },
 }
 
 impl Operation {
@@ -117,6 +121,7 @@ impl Operation {
             | Self::SaveSummary { .. }
             | Self::ContinueHistoryScan
             | Self::AcceptCampaign { .. }
+            | Self::RecordClientGate { .. }
             | Self::ContinueGateScan
             | Self::ContinueCursors => ProtocolVersion(5),
             Self::ExpireCampaign(_) | Self::RemoveExpiredCampaign(_) => ProtocolVersion(5),
@@ -249,6 +254,9 @@ impl Transaction<'_> {
             } => self
                 .rows
                 .accept_campaign(&team, campaign, source, is_forced)?,
+            Operation::RecordClientGate { team, campaign } => {
+                self.rows.record_client_gate(&team, campaign)?
+            }
             Operation::EnableVersion(version) => {
                 let kept_history = self.rows.keeps_history();
                 self.rows.enable_version(version);

@@ -164,6 +164,7 @@ impl Rows {
                 summary: None,
                 is_current: false,
                 is_pending: false,
+                has_client_gate: campaign.has_client_gate,
             }
         });
         Ok(size_bytes)

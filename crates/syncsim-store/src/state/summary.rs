@@ -120,6 +120,7 @@ impl Rows {
         Ok(HistoryEntry {
             is_current,
             is_pending: !is_current && campaign.can_be_summarized(),
+            has_client_gate: campaign.has_client_gate,
             overview: campaign.overview,
             summary,
         })
@@ -234,6 +235,16 @@ impl Rows {
         Ok(self.find_acceptance(team)?.map(|it| it.campaign))
     }
 
+    pub(super) fn record_client_gate(
+        &mut self,
+        team: &TeamName,
+        id: CampaignId,
+    ) -> Result<(), RequestError> {
+        let mut campaign = self.get_full_campaign(team, id)?;
+        campaign.has_client_gate = true;
+        Ok(self.put_campaign(&campaign)?)
+    }
+
     pub(super) fn accept_campaign(
         &mut self,
         team: &TeamName,
@@ -251,6 +262,7 @@ impl Rows {
         let acceptance = Acceptance {
             campaign: id,
             build: campaign.build,
+            revision: campaign.overview.revision,
         };
         self.put(key::encode_acceptance(team), &acceptance);
         Ok(())
