@@ -68,7 +68,7 @@ The last row is one run. Two more had not ended after about 130 s, with the mach
 | Copy the checkout, and nothing else | Chosen. A project with a path dependency outside its checkout cannot use a patch. |
 
 A `build_command` can still write to an absolute path, such as a shared `CARGO_TARGET_DIR`. A mount namespace would prevent that, but many CI containers have none.
-So the copy is reverted and built again, which costs one incremental build and leaves the fix there only after a kill. The command's own Cargo builds never leaked: each workspace root has its own subdirectory of the target directory.
+So the copy is reverted and built again, which costs one incremental build. A record covers [a kill](bug-killed-patch-build-leaves-fix.md). The command's own Cargo builds never leaked: each workspace root has its own subdirectory of the target directory.
 
 The copy has a fixed path, because debug information holds it: in a temporary directory each command would get another fixed build, and so another gate.
 The library `diffy` parses and applies the diff, so neither `git` nor `patch` must be installed. It has no fuzz, which suits a patch whose effect decides an exit status.

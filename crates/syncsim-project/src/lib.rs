@@ -9,6 +9,7 @@ mod manifest;
 mod node_runtime;
 mod npm_packages;
 mod patch;
+mod patch_record;
 mod process;
 mod project_copy;
 mod services;
@@ -19,6 +20,7 @@ use std::path::Path;
 
 pub use self::cargo::CargoOptions;
 pub use self::command::TEMPORARY_FILE_PREFIX;
+use self::patch_record::PatchRecord;
 pub use self::typescript::{find_node_versions, write_typescript_sdk};
 use syncsim_executor::{Build, ExecutorError, add_checkout_paths, find_user_cache_directory};
 
@@ -32,6 +34,37 @@ pub enum BuildTarget {
 ///
 /// Its manifest is the first of `syncsim.toml`, `Cargo.toml` and `package.json` that exists.
 pub fn build_project(
+    directory: &Path,
+    target: BuildTarget,
+    cargo_options: &CargoOptions,
+) -> Result<Build, ExecutorError> {
+    let cache_directory = find_user_cache_directory();
+    build_plain_project(directory, cache_directory.as_deref(), target, cargo_options)
+}
+
+fn build_plain_project(
+    directory: &Path,
+    cache_directory: Option<&Path>,
+    target: BuildTarget,
+    cargo_options: &CargoOptions,
+) -> Result<Build, ExecutorError> {
+    // Only that manifest has a `build_command`. Without a writable cache directory, no patch can have been built.
+    let record = cache_directory
+        .filter(|_| directory.join(manifest::MANIFEST_NAME).is_file())
+        .and_then(|cache_directory| PatchRecord::open(directory, cache_directory).ok());
+    if let Some(record) = &record {
+        record.lock_for_plain_build().map_err(create_record_error)?;
+    }
+    build_sources(directory, target, cargo_options)
+}
+
+fn create_record_error(error: std::io::Error) -> ExecutorError {
+    ExecutorError::InvalidInput(format!(
+        "cannot rule out that the artifacts of build_command have the fix of a build with --fix-patch: {error}"
+    ))
+}
+
+fn build_sources(
     directory: &Path,
     target: BuildTarget,
     cargo_options: &CargoOptions,
@@ -62,16 +95,16 @@ pub fn build_patched_project(
     let cache_directory = find_user_cache_directory().ok_or_else(|| {
         ExecutorError::InvalidInput("a patch needs a cache directory; set XDG_CACHE_HOME".into())
     })?;
-    let copies_directory = cache_directory.join("patched-projects");
-    build_patched_copy(directory, &patch, &copies_directory, cargo_options)
+    build_patched_copy(directory, &patch, &cache_directory, cargo_options)
 }
 
 fn build_patched_copy(
     directory: &Path,
     patch: &patch::Patch,
-    copies_directory: &Path,
+    cache_directory: &Path,
     cargo_options: &CargoOptions,
 ) -> Result<Build, ExecutorError> {
+    let copies_directory = &cache_directory.join("patched-projects");
     let report_error = |error: std::io::Error| {
         ExecutorError::InvalidInput(format!(
             "cannot copy {} to {}: {error}",
@@ -80,20 +113,34 @@ fn build_patched_copy(
         ))
     };
     let build_copy = |copy: &project_copy::ProjectCopy| {
-        build_project(&copy.project_directory, BuildTarget::Native, cargo_options)
+        build_sources(&copy.project_directory, BuildTarget::Native, cargo_options)
     };
+    let record = PatchRecord::open(directory, cache_directory).map_err(report_error)?;
+    record
+        .lock_for_patched_build()
+        .map_err(create_record_error)?;
     let copy =
         project_copy::ProjectCopy::create(directory, copies_directory).map_err(report_error)?;
     let patched_paths = patch.apply_to_copy(&copy)?;
-    let result = build_copy(&copy);
-    if copy.has_build_command() {
-        // That command may have written the fix to an absolute path, where the user's next build would find it up to
-        // date. A build of the reverted sources overwrites it, also after a failure.
-        copy.revert_sources(&patched_paths).map_err(report_error)?;
-        let reverted_result = build_copy(&copy);
-        return result.and_then(|build| reverted_result.map(|_| build));
+    if !copy.has_build_command() {
+        return build_copy(&copy);
     }
-    result
+    // That command may write the fix to an absolute path, where the user's next build would find it up to date.
+    // A build of the reverted sources overwrites it, also after a failure.
+    let source_paths = patched_paths.iter().map(|path| copy.get_source_path(path));
+    let source_paths = source_paths
+        .collect::<Result<Vec<_>, _>>()
+        .map_err(report_error)?;
+    record
+        .save_paths(&copy.root, &source_paths)
+        .map_err(create_record_error)?;
+    let result = build_copy(&copy);
+    copy.revert_sources(&patched_paths).map_err(report_error)?;
+    let reverted_result = build_copy(&copy);
+    if reverted_result.is_ok() {
+        record.clear_paths().map_err(create_record_error)?;
+    }
+    result.and_then(|build| reverted_result.map(|_| build))
 }
 
 /// Like [`build_project`], but ignores a manifest that names other projects.

@@ -67,12 +67,18 @@ impl ProjectCopy {
             .any(|text| text.contains("build_command"))
     }
 
+    /// Returns the path in the user's checkout for `path` of the copy.
+    pub fn get_source_path(&self, path: &Path) -> io::Result<PathBuf> {
+        let path = path.canonicalize().unwrap_or_else(|_| path.to_owned());
+        let relative_path = path.strip_prefix(&self.root).map_err(io::Error::other)?;
+        Ok(self.source_root.join(relative_path))
+    }
+
     /// Gives each of `paths` the user's content again, and a modification time after that of every artifact.
     pub fn revert_sources(&self, paths: &[PathBuf]) -> io::Result<()> {
         for path in paths {
             let path = path.canonicalize().unwrap_or_else(|_| path.clone());
-            let relative_path = path.strip_prefix(&self.root).map_err(io::Error::other)?;
-            let source = self.source_root.join(relative_path);
+            let source = self.get_source_path(&path)?;
             if path.exists() {
                 fs::remove_file(&path)?;
             }
@@ -88,7 +94,7 @@ impl ProjectCopy {
 
 /// Returns the git checkout of `directory`, or else its outermost ancestor with a manifest. Cargo and npm write lock
 /// files and packages at the root of a workspace, so that root must be part of the copy.
-fn find_source_root(directory: &Path) -> &Path {
+pub fn find_source_root(directory: &Path) -> &Path {
     let has_manifest = |path: &&Path| {
         ["Cargo.toml", "package.json", MANIFEST_NAME]
             .iter()

@@ -174,32 +174,114 @@ fn diff_of_two_existing_files_changes_the_one_of_the_project() {
     }
 }
 
+impl Fixture {
+    /// As `make` does, the project's script rebuilds only an outdated artifact. It logs each one, and then runs `suffix`.
+    fn with_absolute_artifact(files: &str, suffix: &str) -> Self {
+        let fixture = Self::new();
+        let script = format!(
+            "[ '{0}' -nt src/main.txt ] || cp src/main.txt '{0}'; cat '{0}' >> '{0}.log'; {suffix}",
+            fixture.get_path("artifact.txt").display()
+        );
+        fixture.write_file("checkout/engine/build.sh", &script);
+        fixture.write_file(
+            "checkout/engine/syncsim.toml",
+            &format!("version = 1\ncommand = ['true']\nfiles = ['{files}']\nbuild_command = ['sh', 'build.sh']\n"),
+        );
+        fixture.write_file(
+            "fix.patch",
+            &format!("--- a/src/main.txt\n+++ b/src/main.txt\n{HUNK}"),
+        );
+        fixture
+    }
+
+    fn build_patched_project(&self) -> Result<(), String> {
+        let result = crate::build_patched_copy(
+            &self.get_path("checkout/engine"),
+            &Patch::load(&self.get_path("fix.patch")).unwrap(),
+            &self.get_path("cache"),
+            &crate::CargoOptions::default(),
+        );
+        result.map(drop).map_err(|error| error.to_string())
+    }
+
+    fn build_plain_project(&self) -> Result<(), String> {
+        let result = crate::build_plain_project(
+            &self.get_path("checkout/engine"),
+            Some(&self.get_path("cache")),
+            crate::BuildTarget::Native,
+            &crate::CargoOptions::default(),
+        );
+        result.map(drop).map_err(|error| error.to_string())
+    }
+
+    fn read_artifact_log(&self) -> String {
+        fs::read_to_string(self.get_path("artifact.txt.log")).unwrap_or_default()
+    }
+}
+
+const FIXED_SOURCE: &str = "one\n2\nthree\n";
+
 #[test]
 fn artifact_at_an_absolute_path_does_not_keep_the_fix() {
-    let fixture = Fixture::new();
-    let artifact = fixture.get_path("artifact.txt");
-    // As `make` does, the script rebuilds only an outdated artifact.
-    let script = format!(
-        "[ '{0}' -nt src/main.txt ] || cp src/main.txt '{0}'; cat '{0}' >> '{0}.log'",
-        artifact.display()
-    );
-    fixture.write_file("checkout/engine/build.sh", &script);
-    fixture.write_file(
-        "checkout/engine/syncsim.toml",
-        "version = 1\ncommand = ['true']\nfiles = ['absent']\nbuild_command = ['sh', 'build.sh']\n",
-    );
-    fixture.write_file(
-        "fix.patch",
-        &format!("--- a/src/main.txt\n+++ b/src/main.txt\n{HUNK}"),
-    );
     // The missing file fails the build after its command, which must be reverted then too.
-    let result = crate::build_patched_copy(
-        &fixture.get_path("checkout/engine"),
-        &Patch::load(&fixture.get_path("fix.patch")).unwrap(),
-        &fixture.get_path("cache"),
-        &crate::CargoOptions::default(),
+    let fixture = Fixture::with_absolute_artifact("absent", "");
+    assert!(
+        fixture
+            .build_patched_project()
+            .unwrap_err()
+            .contains("absent")
     );
-    assert!(result.is_err_and(|error| error.to_string().contains("absent")));
-    let log = fs::read_to_string(fixture.get_path("artifact.txt.log")).unwrap();
-    assert_eq!(log, format!("one\n2\nthree\n{SOURCE}"));
+    assert_eq!(
+        fixture.read_artifact_log(),
+        format!("{FIXED_SOURCE}{SOURCE}")
+    );
+}
+
+#[test]
+fn plain_build_replaces_the_fix_if_the_reverted_build_has_failed() {
+    // The script of the copy replaces itself, so that the reverted build fails before it writes the artifact.
+    let suffix = "if grep -q 2 src/main.txt; then rm build.sh; echo 'exit 1' > build.sh; fi";
+    let fixture = Fixture::with_absolute_artifact("src", suffix);
+    fixture.build_patched_project().unwrap_err();
+    fixture.build_plain_project().unwrap();
+    assert_eq!(
+        fixture.read_artifact_log(),
+        format!("{FIXED_SOURCE}{SOURCE}")
+    );
+}
+
+#[test]
+fn plain_build_is_refused_while_a_tool_of_an_unfinished_patched_build_runs() {
+    // The tool runs until the test or the fixture's cleanup deletes the log.
+    let suffix = "if grep -q 2 src/main.txt; then rm build.sh; echo 'exit 1' > build.sh; \
+                  log=$(cat log-path); (while [ -e \"$log\" ]; do sleep 0.02; done) >/dev/null 2>&1 & fi";
+    let fixture = Fixture::with_absolute_artifact("src", suffix);
+    let log_path = fixture.get_path("artifact.txt.log");
+    fixture.write_file("checkout/engine/log-path", log_path.to_str().unwrap());
+    fixture.build_patched_project().unwrap_err();
+    let error = fixture.build_plain_project().unwrap_err();
+    assert!(error.contains("wait for it or end it"), "{error}");
+    fs::remove_file(log_path).unwrap();
+    while let Err(error) = fixture.build_plain_project() {
+        assert!(error.contains("wait for it or end it"), "{error}");
+    }
+    assert_eq!(fixture.read_artifact_log(), SOURCE);
+}
+
+#[test]
+fn plain_build_waits_for_a_concurrent_patched_build() {
+    // The pause lets a plain build without the lock see the fix. The result does not depend on its length.
+    let fixture =
+        Fixture::with_absolute_artifact("src", "if grep -q 2 src/main.txt; then sleep 1; fi");
+    std::thread::scope(|scope| {
+        let patched_build = scope.spawn(|| fixture.build_patched_project().unwrap());
+        while fixture.read_artifact_log().is_empty() && !patched_build.is_finished() {
+            std::thread::sleep(std::time::Duration::from_millis(10));
+        }
+        fixture.build_plain_project().unwrap();
+    });
+    assert_eq!(
+        fixture.read_artifact_log(),
+        format!("{FIXED_SOURCE}{SOURCE}{SOURCE}")
+    );
 }

@@ -1,26 +1,23 @@
-"""If a command is killed while it builds with `--fix-patch`, and the project's `build_command`
-keeps its artifacts at an absolute path, the next plain `run` can test the fix and pass. Delete
-those artifacts after such a kill."""
+"""After a command is killed while it builds with `--fix-patch`, the next plain `run` tests the
+defect, although the project's `build_command` keeps its artifacts at an absolute path."""
 
 import os
 import signal
 from pathlib import Path
 
-from support.category import Category
 from support.commands import run_campaign, run_syncsim
 from support.engines import SMALL_SCENARIO, create_stdio_project
 from support.files import accept_problems, replace_text, write_file
 
-CATEGORY = Category.WRONG_PASS
 DEFECT = 'if self.defect == "ack_before_sync":'
 # As `make` does, it rebuilds only an outdated artifact. Its parent is the command under test.
 BUILD_SCRIPT = """[ "$ARTIFACT" -nt source.py ] || cp source.py "$ARTIFACT"
 cp "$ARTIFACT" engine.py
-if grep -q '# fixed' source.py; then KILL_COMMAND; fi
+if grep -q '# fixed' source.py; then kill -KILL "$PPID"; fi
 """
 
 
-def test_behavior(is_control: bool) -> None:
+def test_behavior() -> None:
     os.environ["ARTIFACT"] = str(Path("artifact.py").absolute())
     os.environ["XDG_CACHE_HOME"] = str(Path("cache").absolute())
     create_stdio_project()
@@ -33,13 +30,12 @@ def test_behavior(is_control: bool) -> None:
     write_file(
         "fix.patch", f"--- source.py\n+++ source.py\n@@ -1 +1 @@\n-{old_line}\n+{new_line}\n"
     )
-    kill_command = "true" if is_control else 'kill -KILL "$PPID"'
-    write_file("engine/build.sh", BUILD_SCRIPT.replace("KILL_COMMAND", kill_command))
+    write_file("engine/build.sh", BUILD_SCRIPT)
     replace_text("engine/syncsim.toml", "files =", 'build_command = ["sh", "build.sh"]\nfiles =')
 
     arguments = ("--engine engine --seed-count 12 --scenario", SMALL_SCENARIO)
     run_campaign(*arguments, output_directory="before", shrinks_failures=True, expected=[1])
     accept_problems("before")
     gate_options = "--jobs 2 --known-failures known-failures --fix-patch fix.patch"
-    run_syncsim("run", *arguments, gate_options, expected=[0 if is_control else -signal.SIGKILL])
+    run_syncsim("run", *arguments, gate_options, expected=[-signal.SIGKILL])
     run_campaign(*arguments, output_directory="after").expect_failure()
