@@ -73,6 +73,8 @@ The last complete gate alone let a regression through: an export that repeats an
 or without a result now requires `--force`. A gate that exceeds the farm's size limit first left no trace there, so its client now marks the campaign before it judges.
 A canceled placeholder gate would have needed no new request, but every reader of a gate expects its inputs.
 
+An independent test found that a repeated submission added its gate, although `campaign submit` then refused it. That gate changed the summary's exit status from 1 to 0. The store now ignores it.
+
 An acceptance first outlasted a discard, so the failures that a faulty machine had hidden counted as old ones. It now has its campaign's revision, and `--baseline @accepted` refuses any other.
 Deleting the acceptance would let the campaign expire, and lose the reason for the error. Accepting an unchanged result automatically would save a command after most discards,
 but equal counts do not show equal failures. A campaign that was submitted before the revision keeps that baseline; an old failure without a file still needs review there.

@@ -33,7 +33,7 @@ None of the rejected options was built, so they have reasons and no numbers.
 | --- | --- |
 | A gate as a campaign of its own in the scheduler, like a task queue | Rejected. Builds, cancellation and waiting reasons would come free. But triage must take a share of its *campaign's* slots while seeds run, and count in its remaining time and timeline. The gate's index is in the task's kind instead. |
 | One current gate for each campaign | Rejected. A gate whose baseline no worker can run would block the corrected one, or each switch would revoke all leases. |
-| The gate in the campaign's specification | Rejected. A CI job that is repeated with a newer baseline would get "another specification" for its idempotency key. It now gets a second gate. |
+| The gate in the campaign's specification | Rejected. A CI job that is repeated with a newer baseline would get "another specification" for its idempotency key. `run` now adds a second gate with its own request. |
 | The inputs as a blob, sent through the chunk tree | Postponed. It needs reference counts and a third upload, for a value that is a few shrunk plans. Every worker now reads it from the leader, so inputs near the limit of 6 MiB would cost 6 GB on 1,000 workers. |
 | Samples after the last first judgement | Rejected. It is simpler, but puts the longest tasks at the end of the night, and shows no regression before then. |
 | Samples by a hash of the seed | Rejected. It needs no state, but a problem with three seeds would get none, and one with 16,000 hundreds. |

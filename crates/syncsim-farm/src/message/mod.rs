@@ -68,7 +68,7 @@ pub enum Request {
     /// its team's. Answer: `BuildChunk`.
     GetBuildChunk { build: BuildDigest, index: u32 },
     /// A team that repeats an `idempotency_key` gets the existing campaign, or `InvalidRequest` if
-    /// the specification differs. A `gate` that it lacks is then added. Answer: `Campaign`.
+    /// the specification differs. Its `gate` is then ignored. Answer: `Campaign`.
     SubmitCampaign {
         idempotency_key: String,
         spec: Box<CampaignSpec>,

@@ -124,9 +124,7 @@ pub(super) fn decide_state<'a>(
     let find_comparable = |entry: &'a HistoryEntry| {
         let summary = entry.summary.as_ref();
         summary.filter(|it| {
-            entry.is_current
-                && it.engine_name == last_summary.engine_name
-                && it.workload == last_summary.workload
+            it.engine_name == last_summary.engine_name && it.workload == last_summary.workload
         })
     };
     let seed_count = count_distinct_passes(conclusive.iter().copied().filter_map(find_comparable));

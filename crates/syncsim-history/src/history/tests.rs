@@ -148,7 +148,7 @@ fn absence_from_a_different_or_doubtful_campaign_is_no_fix() {
         is_current: false,
         ..GREEN
     };
-    assert_state(&[RED, revised], Open);
+    assert_state(&[RED, revised], Unconfirmed);
     let reverted = SMALL.with_change(|it| it.build = BuildDigest([0; 32]));
     assert_state(&[RED, GREEN, reverted], Open);
     let repeated = SMALL.with_change(|it| it.seeds.first = Seed(5000));

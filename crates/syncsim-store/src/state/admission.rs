@@ -8,7 +8,6 @@ use syncsim_farm::message::{CampaignSpec, FarmError};
 
 use super::campaign::{Campaign, Totals};
 use super::checkpoint::StoredSize;
-use super::gate::lifecycle::Repetition;
 use super::key::{self, CampaignData};
 use super::rows::Rows;
 use super::submission::Submission;
@@ -107,9 +106,7 @@ impl Transaction<'_> {
             .find_submission(team, &submission.idempotency_key)?
         {
             if saved_spec == *spec {
-                if let Some(gate) = gate {
-                    self.add_later_gate(team, id, gate, &submission.limits, Repetition::Ignored)?;
-                }
+                // The client refuses another gate. Adding it would still change the campaign's summary.
                 return Ok(id);
             }
             return Err(FarmError::InvalidRequest(format!(

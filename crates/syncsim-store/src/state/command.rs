@@ -12,7 +12,6 @@ use syncsim_history::SummaryRecord;
 use syncsim_runner::BuildDigest;
 
 use super::expiry::Expiry;
-use super::gate::lifecycle::Repetition;
 use super::submission::Submission;
 use super::transaction::{RequestError, Transaction, separate_errors};
 use crate::error::StoreError;
@@ -231,7 +230,7 @@ impl Transaction<'_> {
                 campaign,
                 gate,
                 limits,
-            } => self.add_later_gate(&team, campaign, *gate, &limits, Repetition::Resumed)?,
+            } => self.add_later_gate(&team, campaign, *gate, &limits)?,
             Operation::ContinueGateScan => self.continue_gate_scan()?,
             Operation::ContinueCursors => self.continue_cursors()?,
             Operation::ExtendRanges(extensions) => {

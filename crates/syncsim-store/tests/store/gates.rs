@@ -120,18 +120,18 @@ async fn a_gate_of_several_scans_and_pages_survives_the_restart_of_each_node() {
 }
 
 #[tokio::test]
-async fn a_repeated_submission_adds_only_another_gate() {
+async fn a_repeated_submission_adds_no_gate() {
     let farm = TestFarm::start(1);
     let spec = farm.create_spec(0, 1).await;
-    for (inputs, expected) in [(b"a", &[true][..]), (b"a", &[true]), (b"b", &[true, false])] {
+    for inputs in [b"a", b"a", b"b"] {
         let gate = create_gate(inputs);
         let submission = farm
             .client
             .upload_and_submit_with_gate("key", &spec, &gate, &[]);
         let gates = submission.await.unwrap().gates;
         assert_eq!(
-            Vec::from_iter(gates.iter().map(|gate| gate.is_submitted)),
-            expected
+            Vec::from_iter(gates.iter().map(|gate| (&gate.spec, gate.is_submitted))),
+            [(&create_gate(b"a").spec, true)]
         );
     }
 }

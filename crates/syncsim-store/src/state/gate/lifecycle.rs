@@ -15,29 +15,18 @@ use crate::state::campaign::Campaign;
 use crate::state::key::{self, CampaignData};
 use crate::state::transaction::{RequestError, Transaction};
 
-/// Whether a request for a gate that the campaign already has starts its unfinished work again.
-#[derive(Clone, Copy, PartialEq)]
-pub(in crate::state) enum Repetition {
-    Ignored,
-    Resumed,
-}
-
 impl Transaction<'_> {
-    /// Adds a gate to a campaign that exists already.
+    /// Adds a gate to a campaign that exists already. If it has that gate, the unfinished work starts again.
     pub(in crate::state) fn add_later_gate(
         &mut self,
         team: &TeamName,
         id: CampaignId,
         submission: GateSubmission,
         limits: &AdmissionConfig,
-        repetition: Repetition,
     ) -> Result<(), RequestError> {
         let mut campaign = self.rows.get_team_campaign(team, id)?;
         let has_spec = |&index: &GateIndex| campaign.get_gate(index).spec == submission.spec;
         let known_index = campaign.list_gate_indexes().find(has_spec);
-        if known_index.is_some() && repetition == Repetition::Ignored {
-            return Ok(());
-        }
         campaign.overview.require_results()?;
         self.check_gate_admission(&campaign, limits)?;
         if let Some(index) = known_index {
