@@ -41,8 +41,16 @@ with the probe have another trace hash on a new build.
 before the resend that the observed delays predict. A client that sends at once and reconnects at the ticks of a 2-minute timer fails 42 of 200 `quick` seeds in
 `environment::recovery_without_sync_fails_although_clients_resend_later_than_the_writeback`. Only backends that acknowledge late beside an unsynced write pay for those edits.
 
-**Not fixed for a client that sends only at its ticks.** With that timing, the client of [oracles_unsynced_recovery_rarely_fails](../tests/known-issues/bugs/oracles_unsynced_recovery_rarely_fails) still fails none of 100
-seeds. Its trace shows why: the first send also waits for a tick, so every resend follows the write by the whole period of 60 s, whenever the edit is made. Its backend is wrong only if another fault causes an earlier resend,
-as in 1 of 1,000 seeds. Taking the author offline for a moment after the backend's restart should cause one in this client. That was not tried.
+**Clients that send only at their ticks.** With that timing, a client with a timer of 60 s still failed none of 100 seeds. Its first send also waits for a tick, so every resend follows the write
+by the whole period, whenever the edit is made. Its backend is wrong only if another fault causes an earlier resend. So if the third edit is acknowledged late too, the probe makes a fourth. After the
+backend's restart, it takes the author offline for 1 s or restarts it. The seed draws one of those that the author's contract declares. One edit for each would let the second one's sync repair what the first has left.
+
+| Defective engine | Before | Now |
+| --- | --- | --- |
+| The Python engine of `tests/known-issues/regressions/oracles_unsynced_recovery_behind_timer` | 0 of 100 | 23 of 100 |
+| `environment::recovery_without_sync_fails_although_clients_send_only_periodically`, whose clients ignore connectivity | BEFORE of 200 | 22 of 200 |
+
+The two earlier engines keep their 263 and 42 failures. Only a backend that has acknowledged three edits late beside unsynced writes gets the fourth, so other seeds keep their trace hashes.
+The first test also has a correct backend with an unsynced log, which gets that edit and passes.
 
 **A wrong guess.** We once took that backend for correct, and deleted the test. We then took the phase of the timer for the cause.

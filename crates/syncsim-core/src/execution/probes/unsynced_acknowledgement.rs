@@ -17,6 +17,7 @@ use crate::result::Oracle;
 use crate::stage::RECOVERY_PROBE_SUFFIX;
 use crate::time::{VirtualDuration, VirtualTime};
 use crate::world::process::crash::Crash;
+use crate::world::scheduler::pending::Cause;
 use crate::world::storage::WRITEBACK_DELAY;
 
 /// How often the probe checks whether its edit has been acknowledged.
@@ -27,6 +28,9 @@ const MAX_SYNC_COUNT: u32 = 4;
 const MAX_EDIT_COUNT: u32 = 3;
 /// An edit precedes the expected resend by this time, in which the backend crashes and restarts.
 const RESEND_MARGIN: VirtualDuration = VirtualDuration::from_secs(15);
+const OUTAGE_DURATION: VirtualDuration = VirtualDuration::from_secs(1);
+/// The faults after which a client may resend before its next tick.
+const RESEND_FAULTS: [FaultKind; 2] = [FaultKind::Offline, FaultKind::ClientCrash];
 
 impl<E: Engine> Simulation<'_, E> {
     /// It changes the settled state, so it follows the other oracles.
@@ -89,7 +93,8 @@ impl<E: Engine> Simulation<'_, E> {
                 (services.iter()).map(|&service| self.world.get_device(service).disk.change_count),
             );
             let edited_at = self.world.now;
-            let acknowledged_at = self.repeat_edit_with_crashes(services, sync_count)?;
+            let start_count = self.count_starts(services);
+            let acknowledged_at = self.repeat_edit_with_crashes(services, sync_count, None)?;
             let has_unsynced_writes =
                 (services.iter().zip(change_counts)).any(|(&service, count)| {
                     (self.world.get_device(service).disk).has_unsynced_change_since(count)
@@ -98,13 +103,59 @@ impl<E: Engine> Simulation<'_, E> {
                 return Ok(false);
             };
             let delay = acknowledged_at - edited_at;
-            if delay <= WRITEBACK_DELAY || edit_count == MAX_EDIT_COUNT {
+            if delay <= WRITEBACK_DELAY {
+                break;
+            }
+            if edit_count == MAX_EDIT_COUNT {
+                // If the first send also waits for a tick, the resend follows it by a whole period at every phase.
+                if self.count_starts(services) > start_count
+                    && let Some(fault) = self.select_resend_fault()
+                {
+                    self.repeat_edit_with_crashes(services, sync_count, Some(fault))?;
+                }
                 break;
             }
             pause = VirtualDuration(pause.0 + delay.0 - RESEND_MARGIN.0);
             self.run_until(acknowledged_at + pause)?;
         }
         Ok(true)
+    }
+
+    fn find_probe_author(&self) -> ProcessIndex {
+        self.find_author(self.repeated_edit.as_ref().expect("an edit was selected"))
+    }
+
+    /// Draws one of `RESEND_FAULTS` that the author of `repeated_edit` survives.
+    fn select_resend_fault(&self) -> Option<FaultKind> {
+        let contract = self.world.get_contract(self.find_probe_author());
+        let key = self.world.seed_key.derive_named("resend fault");
+        let faults = (0..).zip(RESEND_FAULTS);
+        faults
+            .filter(|(_, fault)| contract.survived_faults.contains(fault))
+            .min_by_key(|&(index, _)| key.derive(index))
+            .map(|(_, fault)| fault)
+    }
+
+    /// Applies `fault`, which is one of `RESEND_FAULTS`, to the author of `repeated_edit`.
+    fn provoke_resend(&mut self, fault: FaultKind) -> Result<(), Abort> {
+        let author = self.find_probe_author();
+        // The backend has started, but may not accept connections yet.
+        self.run_until(self.world.now + RECOVERY_DOWNTIME)?;
+        if fault == FaultKind::ClientCrash {
+            self.restart_for_recovery(self.world.get_node_id(author), UnsyncedWrites::Keep)?;
+        } else {
+            let key = self.world.seed_key.derive_named("resend outage");
+            let cause = Cause::from_key(key.derive(self.world.now.0));
+            self.world.begin_outage(author, cause);
+            self.world.break_connections(author, cause, |_, _| true);
+            self.run_until(self.world.now + OUTAGE_DURATION)?;
+            if self.world.get_device_mut(author).end_outage() {
+                self.world
+                    .notify_connectivity(author, true, cause.derive(u64::MAX));
+            }
+        }
+        self.begin_idle_period(self.world.now);
+        Ok(())
     }
 
     fn count_starts(&self, services: &[ProcessIndex]) -> u32 {
@@ -140,12 +191,15 @@ impl<E: Engine> Simulation<'_, E> {
     }
 
     /// Makes `repeated_edit`, and crashes each of `services` at its sync `sync_count`, if it may crash alone.
+    /// After the first restart, the author gets `resend_fault`.
     /// Returns when the edit is acknowledged `backend`, if that is within the settlement timeout.
     fn repeat_edit_with_crashes(
         &mut self,
         services: &[ProcessIndex],
         sync_count: u32,
+        mut resend_fault: Option<FaultKind>,
     ) -> Result<Option<VirtualTime>, Abort> {
+        let start_count = self.count_starts(services);
         let trigger = CrashTrigger {
             after_effect: EffectKind::SyncStart,
             count: sync_count,
@@ -177,6 +231,10 @@ impl<E: Engine> Simulation<'_, E> {
                     .is_some()
             })
         {
+            if let Some(fault) = resend_fault.take_if(|_| self.count_starts(services) > start_count)
+            {
+                self.provoke_resend(fault)?;
+            }
             self.run_until(self.world.now + POLL_INTERVAL)?;
         }
         for &service in services {

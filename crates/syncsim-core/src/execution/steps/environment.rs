@@ -54,21 +54,6 @@ impl StepEnvironment<'_> {
         self.access
             .change_access(self.world, change, is_late, self.cause)
     }
-
-    fn notify_connectivity(&mut self, is_online: bool) {
-        let process = self.get_process();
-        self.world
-            .record_trace(process, || TraceEvent::ConnectivityChanged { is_online });
-        self.world
-            .visit_device_processes(process, |world, process| {
-                let input = Input::ConnectivityChanged {
-                    start_count: world.processes[process].get_start_count(),
-                    is_online,
-                };
-                let cause = world.derive_process_cause(process, self.cause);
-                world.schedule_input(world.now, process, cause, input);
-            });
-    }
 }
 
 impl Environment for StepEnvironment<'_> {
@@ -101,17 +86,14 @@ impl Environment for StepEnvironment<'_> {
     }
 
     fn begin_outage(&mut self) -> bool {
-        let was_online = self.world.get_device_mut(self.get_process()).begin_outage();
-        if was_online {
-            self.notify_connectivity(false);
-        }
-        was_online
+        self.world.begin_outage(self.get_process(), self.cause)
     }
 
     fn end_outage(&mut self) {
         if self.world.get_device_mut(self.get_process()).end_outage() {
             (self.access).deliver_changes(self.world, self.get_process(), self.cause);
-            self.notify_connectivity(true);
+            self.world
+                .notify_connectivity(self.get_process(), true, self.cause);
         }
     }
 

@@ -9,6 +9,7 @@ mod http_cache;
 mod http_framing;
 mod link_queue;
 mod message;
+mod outage;
 mod partition;
 pub(crate) mod payloads;
 mod proxy;

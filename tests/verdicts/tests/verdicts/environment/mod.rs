@@ -137,6 +137,15 @@ fn recovery_without_sync_fails_although_clients_resend_later_than_the_writeback(
 }
 
 #[test]
+fn recovery_without_sync_fails_although_clients_send_only_periodically() {
+    let engine = SetEngine::RecoveryWithoutSyncAndPeriodicSend;
+    let plans = generate_plans(engine, QUICK.limit_seeds(200));
+    let failure_count = plans.filter(|plan| is_failing(engine, plan)).count();
+    println!("{failure_count} seeds failed");
+    assert!(failure_count >= 10, "only {failure_count} seeds failed");
+}
+
+#[test]
 fn crash_at_each_sync_of_a_commit_is_judged_in_a_plan_without_faults() {
     for (engine, oracle) in [
         (SetEngine::RecoveryWithoutSyncAndTwoSyncs, Oracle::Recovery),

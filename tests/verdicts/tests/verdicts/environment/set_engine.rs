@@ -33,6 +33,8 @@ pub enum SetEngine {
     RecoveryWithoutSync,
     /// The same, and a client reconnects only at the next firing of a timer with a period of 2 minutes.
     RecoveryWithoutSyncAndLateResend,
+    /// The same, and a client also sends its edits only at that timer or on a new connection.
+    RecoveryWithoutSyncAndPeriodicSend,
     /// `RecoveryWithoutSync` in a backend that syncs an intent record before each commit.
     RecoveryWithoutSyncAndTwoSyncs,
     /// The backend stores the ID of an operation before the operation, and ignores a known ID.
@@ -213,6 +215,7 @@ pub struct SetClient {
     operations: Operations,
     connection: Option<ConnectionId>,
     has_periodic_timer: bool,
+    sends_periodically: bool,
     is_disconnected: bool,
 }
 
@@ -278,6 +281,9 @@ impl Node for SetClient {
                 if std::mem::take(&mut self.is_disconnected) {
                     context.connect(NodeId::Backend);
                 }
+                if self.sends_periodically {
+                    self.send_request(context, &Request::Push(self.list_own_operations()));
+                }
                 if self.has_periodic_timer {
                     context.set_timer("reconnect", 0, RECONNECT_PERIOD);
                 }
@@ -315,7 +321,9 @@ impl Client<NotebookModel> for SetClient {
         store_operation(context, &mut self.operations, operation.clone());
         context.sync_blocking(SyncScope::All);
         context.acknowledge_edit(id, AcknowledgementLevel::Local);
-        self.send_request(context, &Request::Push(vec![operation]));
+        if !self.sends_periodically {
+            self.send_request(context, &Request::Push(vec![operation]));
+        }
         Ok(())
     }
 
@@ -363,6 +371,7 @@ impl Engine for SetEngine {
             | Self::TombstonesPurged
             | Self::RecoveryWithoutSync
             | Self::RecoveryWithoutSyncAndLateResend
+            | Self::RecoveryWithoutSyncAndPeriodicSend
             | Self::RecoveryWithoutSyncAndTwoSyncs
             | Self::IdStoredFirst
             | Self::FutureOperationsIgnored => {}
@@ -377,12 +386,15 @@ impl Engine for SetEngine {
     ) -> EngineResult<SetClient> {
         let operations = load_operations(context, true)?;
         context.connect(NodeId::Backend);
-        let has_periodic_timer = *self == Self::RecoveryWithoutSyncAndLateResend;
+        let sends_periodically = *self == Self::RecoveryWithoutSyncAndPeriodicSend;
+        let has_periodic_timer =
+            sends_periodically || *self == Self::RecoveryWithoutSyncAndLateResend;
         if has_periodic_timer {
             context.set_timer("reconnect", 0, RECONNECT_PERIOD);
         }
         Ok(SetClient {
             has_periodic_timer,
+            sends_periodically,
             is_disconnected: false,
             id: config.client,
             operations,
@@ -407,6 +419,7 @@ impl Engine for SetEngine {
                     self,
                     Self::RecoveryWithoutSync
                         | Self::RecoveryWithoutSyncAndLateResend
+                        | Self::RecoveryWithoutSyncAndPeriodicSend
                         | Self::RecoveryWithoutSyncAndTwoSyncs
                 ),
             )?,
