@@ -37,8 +37,19 @@ results and trace hashes. The other imports Vue's DOM renderer, which calls `doc
 **Failed attempt.** V8's undetectable object, like `document.all`, could be the value of a missing member and trap every use: it is falsy, and its `typeof` is `undefined`. But `?.` does not stop at it, and
 it is not `=== undefined`, so those forms of feature detection would end as `unsupported`.
 
-**Not fixed** for a value that passes through a parameter or a property, and for members outside the list, such as `process.binding`. Following those needs the call graph and the aliases of every object, and matching by name alone
+**Not fixed** for a value that passes through a parameter or a property, and for the members that the list omits on purpose, such as `process.binding`. Following those needs the call graph and the aliases of every object, and matching by name alone
 would turn unrelated errors of the engine into `unsupported`. `tests/known-issues/bugs/javascript_caught_missing_member_passes` is expected to fail.
 
 **Regression.** An independent test found that the check broke a variable with a non-ASCII name, which esbuild prints with escapes, and a function whose text the engine evaluates again.
 The check now replaces the identifier's own range, and is skipped where the bundle's imports are not in scope. `detected_or_replaced_api_in_a_variable_changes_no_verdict` has both cases, and its server failed without this fix.
+
+## A generated list
+
+**Fix.** `scripts/update-missing-names` subtracts the simulated names of each scope from those of Node 20 and Chromium 156, and its table replaces the fixed list. It has 61 names for Node, 1,218 for a page
+and 211 for workers. The scopes are separate, because libraries use `try` to tell a worker from a page. It omits names that start with an underscore, event handlers, and the members for native addons.
+An uncaught use of a browser's unlisted global, which was the engine's `ReferenceError`, is now `unsupported` too.
+
+The table decides only where the host sees the lookup itself. The short list stays for the messages of exceptions, which have only a variable's name: with the whole table,
+an engine's own error in `document.children.length` would be `unsupported`. The file is committed instead of being compared in a test, which each release of Chromium would break.
+
+**Test.** The misuses `caught_rare_global`, `caught_global_of_window` and `caught_rare_member`, and two cases of `typescript_missing_apis`.

@@ -35,6 +35,7 @@ run_mypy tests/conformance/process/send-queue
 run_mypy crates/syncsim-cli/templates/phone
 run_mypy scripts/find-import-cycles
 run_mypy scripts/run-jobs
+run_mypy scripts/update-missing-names
 run_mypy scripts/benchmark-builds
 run_mypy scripts/benchmark-gate
 run_mypy scripts/benchmark-night

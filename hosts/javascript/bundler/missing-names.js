@@ -2,21 +2,21 @@
 
 import { readFileSync } from "node:fs";
 
-/** @param {string} fileName */
+/** @param {string} fileName @returns {unknown} */
 function readTable(fileName) {
-  /** @type {unknown} */
-  const table = JSON.parse(
-    readFileSync(new URL(`../src/host/${fileName}`, import.meta.url), "utf8"),
-  );
-  return /** @type {Record<string, string>} */ (table);
+  return JSON.parse(readFileSync(new URL(`../src/host/${fileName}`, import.meta.url), "utf8"));
 }
 
-const memberTable = readTable("missing-members.json");
-const globalPatterns = [...Object.keys(readTable("missing-globals.json")), memberTable.globalThis];
+const globalTable = /** @type {Record<string, string>} */ (readTable("missing-globals.json"));
+const nameTable = /** @type {Record<string, Record<string, string>>} */ (
+  readTable("missing-names.json")
+);
+const patternsByOwner = new Map([["globalThis", Object.keys(globalTable)]]);
+for (const [owner, members] of Object.values(nameTable).flatMap((scope) => Object.entries(scope))) {
+  patternsByOwner.set(owner, [...(patternsByOwner.get(owner) ?? []), ...members.split(" ")]);
+}
 
-/** By the name of the owner, which is `globalThis` for a global. */
+/** By the name of the owner, which is `globalThis` for a global. Each pattern covers all scopes. */
 export const MISSING_NAME_PATTERNS = new Map(
-  Object.entries({ ...memberTable, globalThis: globalPatterns.join("|") }).map(
-    ([owner, pattern]) => [owner, new RegExp(`^(${pattern})$`)],
-  ),
+  [...patternsByOwner].map(([owner, patterns]) => [owner, new RegExp(`^(${patterns.join("|")})$`)]),
 );

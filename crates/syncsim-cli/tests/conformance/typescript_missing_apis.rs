@@ -27,6 +27,14 @@ fn caught_use_of_a_missing_member_of_process_is_unsupported() {
         "import { resourceUsage } from 'node:process';",
         &[
             ("try { process.chdir('/'); } catch {}", "`process.chdir`"),
+            (
+                "try { process.openStdin(); } catch {}",
+                "`process.openStdin`",
+            ),
+            (
+                "try { console.timeStamp(); } catch {}",
+                "`console.timeStamp`",
+            ),
             ("try { alias.stdin.resume(); } catch {}", "`process.stdin`"),
             (
                 "try { resourceUsage(); } catch {}",

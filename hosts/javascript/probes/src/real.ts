@@ -13,6 +13,7 @@ import { text } from "node:stream/consumers";
 import { runChromium } from "./chromium.js";
 import { NODE_PROBES } from "./node-probes.js";
 import { runProbes } from "./probe.js";
+import { listNodeMemberLines } from "./scope-members.js";
 import { createProbeServer, ROUTES } from "./server.js";
 
 async function listenOnLoopback(server: Server): Promise<string> {
@@ -41,7 +42,7 @@ async function printResults(program?: string, script = ""): Promise<void> {
   const host = await listenOnLoopback(createProbeServer());
   const results = program
     ? await runInChromium(host, program, script)
-    : (await runProbes(NODE_PROBES, host)).join("\n");
+    : [...(await runProbes(NODE_PROBES, host)), ...listNodeMemberLines()].join("\n");
   process.stdout.write(`${results}\n`, () => process.exit(0));
 }
 

@@ -8,11 +8,18 @@ function listPropertyNames(owner: object): string[] {
   return prototype ? [...Object.getOwnPropertyNames(owner), ...listPropertyNames(prototype)] : [];
 }
 
-export function listScopeMembers(): string[] {
-  const owners = OWNER_NAMES.filter((name) => name in globalThis).map((name): [string, object] => [
-    `${name}.`,
-    Reflect.get(globalThis, name) as object,
-  ]);
-  owners.push(["", globalThis], ["navigator.storage.", navigator.storage]);
+function listMembers(ownerNames: string[], otherOwners: [string, object][] = []): string[] {
+  const owners = ownerNames
+    .filter((name) => name in globalThis)
+    .map((name): [string, object] => [`${name}.`, Reflect.get(globalThis, name) as object]);
+  owners.push(["", globalThis], ...otherOwners);
   return owners.flatMap(([prefix, owner]) => listPropertyNames(owner).map((name) => prefix + name));
+}
+
+export function listScopeMembers(): string[] {
+  return listMembers(OWNER_NAMES, [["navigator.storage.", navigator.storage]]);
+}
+
+export function listNodeMemberLines(): string[] {
+  return listMembers(["console", "performance", "process"]).map((name) => `member node ${name}`);
 }

@@ -8,7 +8,7 @@
  */
 
 import type { RealmServices } from "./active-realm.js";
-import { checkGlobalRead } from "./checked-globals.js";
+import { checkGlobalRead, getScope } from "./checked-globals.js";
 import { createAssignmentTrap } from "./evaluated-assignments.js";
 import {
   findMissingGlobal,
@@ -106,8 +106,7 @@ function findFatalMember(
 ): MissingApi | undefined {
   // In a bundle for the browser, `process` is what bundlers provide.
   if (ownerName === "process" && realm.bundle.platform !== "node") return undefined;
-  const browserScope = realm.page === realm ? "page" : "worker";
-  return findPortableMember(ownerName, name, realm.isBrowser ? browserScope : "node");
+  return findPortableMember(ownerName, name, getScope(realm));
 }
 
 /**
@@ -148,9 +147,11 @@ export function watchMissingApis(realm: RealmServices): void {
     if (name !== "navigator" || isBrowser)
       watchMembers(realm, Reflect.get(global, name) as object, name);
   }
+  const findFatalGlobal = (name: string) => findPortableGlobal(name, getScope(realm));
   const findGlobal = (name: string) =>
-    isMissingGlobal(name, isBrowser) ? findMissingGlobal(name) : undefined;
-  const isFatal = (name: string) => findPortableGlobal(name, isBrowser) !== undefined;
+    findFatalGlobal(name) ??
+    (isMissingGlobal(name, isBrowser) ? findMissingGlobal(name) : undefined);
+  const isFatal = (name: string) => findFatalGlobal(name) !== undefined;
   const traps = createLookupTraps(runtime, findGlobal, isFatal);
   inheritFromProxy(global, { ...traps, set: createAssignmentTrap(realm) });
 }

@@ -1,16 +1,22 @@
 /** The checks that bundler/global-checks.js adds to the uses of undeclared variables. */
 
 import type { RealmServices } from "./active-realm.js";
-import { findPortableGlobal, isMissingGlobal } from "./missing-api.js";
+import { findPortableGlobal, isMissingGlobal, type Scope } from "./missing-api.js";
 
 /** A browser has these, so a script may assign to them, although the simulation never reads them. */
 const WRITABLE_BROWSER_GLOBALS =
   /^(name|status|on(beforeunload|unload|load|page(show|hide)|hashchange|popstate|resize|rejectionhandled))$/;
 
+export function getScope(realm: RealmServices): Scope {
+  if (!realm.isBrowser) return "node";
+  return realm.page === realm ? "page" : "worker";
+}
+
 /** Call it before the variable `name` is evaluated. It ends the execution even if the engine catches. */
-export function checkGlobalRead({ global, isBrowser, runtime }: RealmServices, name: string): void {
+export function checkGlobalRead(realm: RealmServices, name: string): void {
+  const { global, runtime } = realm;
   if (runtime.platform === "react-native") return;
-  const api = !Object.hasOwn(global, name) && findPortableGlobal(name, isBrowser);
+  const api = !Object.hasOwn(global, name) && findPortableGlobal(name, getScope(realm));
   if (api) runtime.rejectUnsupported(`\`${name}\``, api.advice);
 }
 

@@ -4,30 +4,35 @@
  */
 
 import ADVICE_BY_PATTERN from "./missing-globals.json";
-import MEMBER_PATTERNS_BY_OWNER from "./missing-members.json";
+import MISSING_NAMES_BY_SCOPE from "./missing-names.json";
 
 export interface MissingApi {
   name: string;
   advice: string;
 }
 
+export type Scope = keyof typeof MISSING_NAMES_BY_SCOPE;
+
 const DEFAULT_ADVICE = "replace it in the adapter";
 const MISSING_GLOBALS = Object.entries(ADVICE_BY_PATTERN).map(
   ([pattern, advice]) => [new RegExp(`^(${pattern})$`), advice] as const,
 );
 /**
- * No name in this table depends on the version of Node, and both platforms have its globals. For `process`, it omits
- * `loadEnvFile` and the members by which packages look for a native addon, such as `binding` and `report`, because
- * those also fail on Node.
+ * By scope, each `owner.member` that the real platform has and the simulation lacks. `scripts/update-missing-names`
+ * generates the table from Node 20 and Chromium, so no verdict depends on the installed versions.
  */
-const LISTED_MEMBERS = new Map(
-  Object.entries(MEMBER_PATTERNS_BY_OWNER).map(([owner, pattern]) => [
-    owner,
-    new RegExp(`^(${pattern})$`),
+const MISSING_NAMES = new Map(
+  Object.entries(MISSING_NAMES_BY_SCOPE).map(([scope, membersByOwner]) => [
+    scope,
+    new Map(Object.entries(membersByOwner).map(([owner, members]) => [owner, ` ${members} `])),
   ]),
 );
-/** The listed members that a browser lacks. */
-const NODE_MEMBERS = /^performance\.(eventLoopUtilization|markResourceTiming|nodeTiming|timerify)$/;
+/**
+ * The members that are recognized in the message of an exception. That has only the name of the owner, which may be
+ * a variable of the engine, so the complete table would hide the engine's own errors.
+ */
+const RECOGNIZED_MEMBER =
+  /^(document\.(create[A-Z]\w+|getElements?By\w+|querySelector(All)?|body|head|documentElement|title|referrer|URL)|navigator\.(serviceWorker|storageBuckets|connection|permissions))$/;
 /** `lockdown` of SES deletes the `Symbol.hasInstance` that shared-classes.ts adds to the built-in classes. */
 const HAS_INSTANCE_DELETION =
   /^Cannot delete property 'Symbol\(Symbol\.hasInstance\)' of function \w+\(\) \{ \[native code/;
@@ -36,8 +41,10 @@ const RECENT_REGEXP_SYNTAX =
 /** Matches `owner.member`, also where the bundler has renamed an imported `owner`. */
 const MEMBER_PATTERN = String.raw`(?:\b|_)([a-zA-Z]+)\d*(?:\.default)?\.(\w+)`;
 
-function isListedMember(owner: string, member: string): boolean {
-  return LISTED_MEMBERS.get(owner)?.test(member) ?? false;
+function isMissingName(scope: Scope, owner: string, member: string): boolean {
+  return (
+    /^\w+$/.test(member) && Boolean(MISSING_NAMES.get(scope)?.get(owner)?.includes(` ${member} `))
+  );
 }
 
 function findBrowserGlobal(name: string): MissingApi | undefined {
@@ -50,10 +57,12 @@ export function findMissingGlobal(name: string): MissingApi | undefined {
   return findBrowserGlobal(name) ?? (isInNode ? { name, advice: DEFAULT_ADVICE } : undefined);
 }
 
-/** Finds a missing global that every version of the real platform has. */
-export function findPortableGlobal(name: string, isBrowser: boolean): MissingApi | undefined {
-  if (isListedMember("globalThis", name)) return { name, advice: DEFAULT_ADVICE };
-  return isBrowser ? findBrowserGlobal(name) : undefined;
+/** Finds a missing global that the real platform has in `scope`. */
+export function findPortableGlobal(name: string, scope: Scope): MissingApi | undefined {
+  const api = scope === "node" ? undefined : findBrowserGlobal(name);
+  return (
+    api ?? (isMissingName(scope, "globalThis", name) ? { name, advice: DEFAULT_ADVICE } : undefined)
+  );
 }
 
 /** Returns true if the real platform has the global `name`, provided that the simulation lacks it. */
@@ -61,11 +70,14 @@ export function isMissingGlobal(name: string, isBrowser: boolean): boolean {
   return (isBrowser || Object.hasOwn(globalThis, name)) && findMissingGlobal(name) !== undefined;
 }
 
+function describeMember(owner: string, member: string): MissingApi {
+  const advice =
+    owner === "document" ? "bundle the engine without its user interface" : DEFAULT_ADVICE;
+  return { name: `${owner}.${member}`, advice };
+}
+
 export function findMissingMember(owner = "", member = ""): MissingApi | undefined {
   if (/^(window|self|global|globalThis)$/.test(owner)) return findMissingGlobal(member);
-  if (owner === "document" && isListedMember(owner, member)) {
-    return { name: `document.${member}`, advice: "bundle the engine without its user interface" };
-  }
   const realOwners: Partial<Record<string, object>> = {
     process,
     performance,
@@ -73,22 +85,18 @@ export function findMissingMember(owner = "", member = ""): MissingApi | undefin
     WebAssembly,
   };
   const isReal =
-    owner === "navigator"
-      ? isListedMember(owner, member)
-      : Object.hasOwn(realOwners, owner) && member in (realOwners[owner] as object);
-  return isReal ? { name: `${owner}.${member}`, advice: DEFAULT_ADVICE } : undefined;
+    RECOGNIZED_MEMBER.test(`${owner}.${member}`) ||
+    (Object.hasOwn(realOwners, owner) && member in (realOwners[owner] as object));
+  return isReal ? describeMember(owner, member) : undefined;
 }
 
-/** Finds a missing member that every version of the real platform has in a realm of `scope`. */
+/** Finds a missing member that the real platform has in `scope`. */
 export function findPortableMember(
   owner: string,
   member: string,
-  scope: "node" | "page" | "worker",
+  scope: Scope,
 ): MissingApi | undefined {
-  const isAbsent =
-    (scope !== "node" && NODE_MEMBERS.test(`${owner}.${member}`)) ||
-    (scope === "worker" && member === "serviceWorker");
-  return isListedMember(owner, member) && !isAbsent ? findMissingMember(owner, member) : undefined;
+  return isMissingName(scope, owner, member) ? describeMember(owner, member) : undefined;
 }
 
 /** `readThrowingLine` returns the line of the bundle at which the exception was thrown. */

@@ -1,5 +1,5 @@
 """A seed passes after the engine has caught the use of a missing API through a parameter or a
-property, or that of an unlisted member such as `process.binding`."""
+property, or that of a member for native addons, such as `process.binding`."""
 
 import json
 
