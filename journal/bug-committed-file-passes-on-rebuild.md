@@ -28,5 +28,17 @@ and the template's file now fails.
 That variant does meet the bug, but as `duplicated_value` instead of the saved `unknown_value`, so the file still passed, and we removed the code. Accepting a variant with any failure would fail a fixed file for each other bug that is near its plan.
 On 122 other files of the reference engine, all 244 replays after a change of the protocol failed without that code, 8 of them through a variant.
 
+**Several plans for each file, rejected.** A problem's file could also keep the three shortest other plans of its problem with the same symptom. We computed the result from the replays of single files,
+with the reference engine and campaigns of 100 `quick` seeds:
+
+| Files | Replays | Wrong with one plan | Wrong with four |
+| --- | --- | --- | --- |
+| Every failure of 15 bugs, after each of two changes of the protocol | 1,042 | 10 pass | 2 pass |
+| Only the problems' examples among those, which are what a team commits | 40 | 1 passes | 1 passes |
+| The examples of the 28 pairs of 8 bugs that pass once one bug is fixed | 72 | None fails | 3 fail |
+
+The two that stay are the only failures of their problem, and one change moves both. One of them is the known issue's seed. A rare bug, which needs this most, has no other plan at all.
+Clustering merges some bugs, so the other plans make the file of a fixed bug fail, and would mislead a bisection. That error was more frequent than the one which it removes.
+
 **Not fixed** if no such variant fails, as for those 2 files. A fixed bug and one whose trigger has moved beyond all tried plans give the same results, so no finite search closes this. Campaigns find the bug again.
 [replay_committed_file_passes_on_rebuild](../tests/known-issues/bugs/replay_committed_file_passes_on_rebuild) replays one of the two.
