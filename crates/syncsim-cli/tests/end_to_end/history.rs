@@ -220,7 +220,7 @@ fn campaign_with_a_gate_that_exceeds_the_farms_limit_needs_force() {
     // Hexadecimal digits of a hash compress only to half of their size.
     let digests = (0..250_000u32).map(|index| blake3::hash(&index.to_le_bytes()).to_string());
     failure["shrunk_failure"]["message"] = String::from_iter(digests).into();
-    workspace.write_file("known/large.json", &failure.to_string());
+    workspace.write_file("known/large.json", failure.to_string());
 
     let run = format!("{run} --known-failures known --output-directory out");
     assert_contains(
