@@ -48,6 +48,8 @@ impl ExecutionKey {
 pub struct JudgementProgress {
     /// Without the executions of shrinks.
     pub results: BTreeMap<ExecutionKey, Option<ExecutionResult>>,
+    /// Of executions that have ended before the judgement has asked for them. They replace guesses.
+    pub early_results: BTreeMap<ExecutionKey, ExecutionResult>,
     /// In the order of their shrinks.
     pub shrunk_failures: Vec<ShrunkFailure>,
 }
@@ -114,6 +116,9 @@ impl GuessingExecutor<'_> {
 
     /// The baseline and the current build mostly agree, and the fixed build mostly passes.
     fn guess_result(&self, key: ExecutionKey, plan: &Plan, is_whole: bool) -> ExecutionResult {
+        if let Some(result) = self.prediction.progress.early_results.get(&key) {
+            return result.clone();
+        }
         let builds = [BuildRole::Current, BuildRole::Baseline];
         let find_result = |build| self.find_result(ExecutionKey { build, ..key })?;
         if key.build != BuildRole::Fixed

@@ -9,6 +9,7 @@ use syncsim_runner::ExecutionLimits;
 use syncsim_runner::retry::RetryScope;
 use syncsim_shrink::{Recording, Subsearch, SubsearchResult, SubsearchSeries};
 
+use crate::backend::interface::ResultPreview;
 use crate::queue::{PendingTask, RetryOutcome, TaskQueue};
 use crate::subsearches::StartedSubsearches;
 use crate::task::TaskOperation;
@@ -71,7 +72,11 @@ impl CandidateRunner {
 
     /// Starts all stages of `plan` if a job slot is idle now. Another worker gets it as a difference from
     /// `seed_plan`, the generated plan of some seed. The task is for [`Self::adopt_task`] of a runner with equal limits.
-    pub fn start_speculative_plan(&self, plan: &Plan, seed_plan: &Plan) -> Option<PendingTask> {
+    pub fn start_speculative_plan(
+        &self,
+        plan: &Plan,
+        seed_plan: &Plan,
+    ) -> Option<(PendingTask, ResultPreview)> {
         debug_assert_eq!(self.last_stage, None);
         let source = PlanSource::Plan(plan);
         let operation = self.create_operation(None);

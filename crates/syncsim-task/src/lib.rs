@@ -29,7 +29,8 @@ mod trace;
 pub use self::backend::farm::{DispatchWarning, Fallback};
 pub use self::backend::inline::{InlineBackend, SharedExecutor};
 pub use self::backend::interface::{
-    JobCounts, OutputReceiver, QueueBackend, RoundOutput, StartedSubsearch, SubsearchReceiver,
+    JobCounts, OutputReceiver, QueueBackend, ResultPreview, RoundOutput, SpeculativeRound,
+    StartedSubsearch, SubsearchReceiver,
 };
 pub use self::backend::local::LocalPool;
 pub use self::candidates::CandidateRunner;

@@ -18,7 +18,8 @@ use syncsim_shrink::{Recording, Subsearch};
 
 use crate::backend::inline::InlineBackend;
 use crate::backend::interface::{
-    JobCounts, OutputReceiver, QueueBackend, RoundOutput, StartedSubsearch, create_deadline_error,
+    JobCounts, OutputReceiver, QueueBackend, ResultPreview, RoundOutput, StartedSubsearch,
+    create_deadline_error,
 };
 use crate::event::{EventSink, TaskEnd, TaskEvent, TaskPurpose};
 use crate::execution::{load_coverage_map, run_task};
@@ -407,7 +408,7 @@ impl TaskQueue {
         limits: ExecutionLimits,
         operation: TaskOperation,
         seed_plan: Option<&Plan>,
-    ) -> Option<PendingTask> {
+    ) -> Option<(PendingTask, ResultPreview)> {
         if self.is_past_deadline() {
             return None;
         }
@@ -417,10 +418,10 @@ impl TaskQueue {
             operation,
         });
         let backend = &self.shared.backend;
-        let receiver = backend.start_speculative_round(task.clone(), seed_plan)?;
+        let (receiver, preview) = backend.start_speculative_round(task.clone(), seed_plan)?;
         let mut pending = self.prepare_task(task);
         pending.receiver = Some(receiver);
-        Some(pending)
+        Some((pending, preview))
     }
 
     /// Returns a task that starts when it is awaited, if possible on the calling thread.
@@ -456,7 +457,8 @@ impl TaskQueue {
             return executor.resolve_plan(source).ok();
         }
         let operation = TaskOperation::GeneratePlan;
-        let task = self.start_speculative_operation(source, Default::default(), operation, None)?;
+        let (task, _) =
+            self.start_speculative_operation(source, Default::default(), operation, None)?;
         match task.wait_for_output() {
             Ok(TaskOutput::Plan(plan)) => Some(*plan),
             _ => None,

@@ -17,7 +17,9 @@ use syncsim_runner::{Attempt, EngineDescription, ExecutionLimits, create_error_r
 use syncsim_shrink::{
     EngineHost, Recording, Subsearch, SubsearchResult, SubsearchSeries, hash_plan,
 };
-use syncsim_task::{CandidateRunner, JobCounts, PendingTask, RetryOutcome, TaskPurpose, TaskQueue};
+use syncsim_task::{
+    CandidateRunner, JobCounts, PendingTask, ResultPreview, RetryOutcome, TaskPurpose, TaskQueue,
+};
 
 use crate::progress::SharedProgress;
 
@@ -50,7 +52,7 @@ pub struct QueueExecutor {
     baseline: Option<BuildRunner>,
     fixed: Option<BuildRunner>,
     /// Those of the current build. A baseline or a worker of an earlier release has none.
-    checkout_paths: CheckoutPaths,
+    pub(crate) checkout_paths: CheckoutPaths,
     /// That of the running judgement, if it has a look-ahead.
     pub(crate) progress: Option<Arc<SharedProgress>>,
     known_results: Vec<(BuildRole, KnownResult)>,
@@ -150,7 +152,7 @@ impl QueueExecutor {
         role: BuildRole,
         plan: &Plan,
         seed_plan: &Plan,
-    ) -> Option<PendingTask> {
+    ) -> Option<(PendingTask, ResultPreview)> {
         let build = match role {
             BuildRole::Current => &self.current,
             BuildRole::Baseline => self.baseline.as_ref()?,

@@ -101,7 +101,8 @@ impl Lookahead<'_> {
         if !self.executor.has_idle_job() && self.progress.count_tasks() == 0 {
             return false;
         }
-        let version = self.progress.get_version();
+        let checkout_paths = &self.executor.checkout_paths;
+        let version = self.progress.collect_early_results(checkout_paths);
         if ranking.version != version {
             *ranking = Ranking {
                 version,

@@ -1,6 +1,7 @@
 //! What a running judgement shares with its look-ahead thread: its results so far, and the plans that have started early.
 
 use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
 use std::sync::{Arc, Condvar, Mutex, MutexGuard};
 use std::time::Duration;
 
@@ -8,8 +9,9 @@ use syncsim_core::id::Seed;
 use syncsim_core::plan::Plan;
 use syncsim_core::result::ExecutionResult;
 use syncsim_gate::{BuildRole, ExecutionKey, JudgementProgress};
+use syncsim_runner::checkout_paths::CheckoutPaths;
 use syncsim_runner::failure::ShrunkFailure;
-use syncsim_task::PendingTask;
+use syncsim_task::{PendingTask, ResultPreview};
 
 /// About 60 MiB. It bounds the generated plans, and apart from those the predicted ones.
 pub(crate) const MAX_HELD_STEP_COUNT: usize = 400_000;
@@ -29,7 +31,7 @@ struct State {
     /// The execution that the judgement is waiting for.
     awaited_key: Option<ExecutionKey>,
     is_shrinking: bool,
-    tasks: BTreeMap<ExecutionKey, PendingTask>,
+    tasks: BTreeMap<ExecutionKey, (PendingTask, ResultPreview)>,
     generated_plans: BTreeMap<Seed, Arc<Plan>>,
     has_ended: bool,
 }
@@ -60,14 +62,15 @@ impl SharedProgress {
         }
         let key = ExecutionKey::new(build, plan);
         state.awaited_key = Some(key);
-        state.tasks.remove(&key)
+        state.tasks.remove(&key).map(|(task, _)| task)
     }
 
     pub fn end_execution(&self, plan: &Plan, result: &Option<ExecutionResult>) {
         let mut state = self.lock_state();
         if let Some(key) = state.awaited_key.take() {
             state.progress.results.insert(key, result.clone());
-            state.version += u64::from(plan.steps.len() > self.shrunk_step_count);
+            let is_new = state.progress.early_results.remove(&key).is_none();
+            state.version += u64::from(is_new && plan.steps.len() > self.shrunk_step_count);
         }
     }
 
@@ -117,8 +120,19 @@ impl SharedProgress {
         self.lock_state().has_ended
     }
 
-    pub fn get_version(&self) -> u64 {
-        self.lock_state().version
+    /// Adds the results of the tasks that have ended, and returns the version with those.
+    pub fn collect_early_results(&self, checkout_paths: &CheckoutPaths) -> u64 {
+        let state = &mut *self.lock_state();
+        for (&key, (_, preview)) in &state.tasks {
+            if let Entry::Vacant(entry) = state.progress.early_results.entry(key)
+                && let Some(mut result) = preview()
+            {
+                checkout_paths.rewrite_outcome(&mut result.outcome);
+                entry.insert(result);
+                state.version += 1;
+            }
+        }
+        state.version
     }
 
     pub fn copy_progress(&self) -> JudgementProgress {
@@ -138,7 +152,7 @@ impl SharedProgress {
     }
 
     /// Cancels `task` if the judgement has reached its execution meanwhile.
-    pub fn add_task(&self, key: ExecutionKey, task: PendingTask) {
+    pub fn add_task(&self, key: ExecutionKey, task: (PendingTask, ResultPreview)) {
         let mut state = self.lock_state();
         if !state.has_started(key) {
             state.tasks.insert(key, task);

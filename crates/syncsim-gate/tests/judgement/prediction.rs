@@ -156,3 +156,30 @@ fn event_count_of_the_verdict_replaces_an_execution_of_the_whole_plan() {
     // The builds then fail at different events, so the gate looks for a failing prefix.
     assert!(judge_with_event_count(Some(9)).1.len() > expected.1.len());
 }
+
+#[test]
+fn early_results_replace_the_guesses_and_stay_in_the_prediction() {
+    let mut executor = ScriptedExecutor::new(fail_after_reset, fail_after_reset);
+    let known_failures = &executor.known_failures.clone();
+    with_failing_seed(Seed(0), false, |seed| {
+        judge_seed(&mut executor, &seed, known_failures).unwrap();
+        let mut progress = JudgementProgress::default();
+        let mut expected = Vec::new();
+        for (build, plan) in std::mem::take(&mut executor.executions) {
+            let key = ExecutionKey::new(build, &plan);
+            let result = executor.execute_plan(build, &plan, None).unwrap();
+            progress.early_results.insert(key, result.unwrap());
+            expected.extend((plan.steps.len() > 2).then_some((key, plan)));
+        }
+        let prediction = Prediction {
+            executor: &executor,
+            seed: &seed,
+            known_failures,
+            progress: &progress,
+            is_canceled: &|| false,
+        };
+        for sample_index in 0..SAMPLE_COUNT {
+            assert_eq!(prediction.list_executions(sample_index), expected);
+        }
+    });
+}

@@ -10,7 +10,8 @@ use syncsim_runner::{ContainmentLevel, ExecutionLimits};
 use syncsim_shrink::Subsearch;
 
 use super::interface::{
-    JobCounts, OutputReceiver, QueueBackend, RoundOutput, StartedSubsearch, create_deadline_error,
+    JobCounts, OutputReceiver, QueueBackend, RoundOutput, SpeculativeRound, StartedSubsearch,
+    create_deadline_error,
 };
 use super::local::{LocalPool, Ticket, start_on_pool};
 use crate::execution::run_task;
@@ -144,10 +145,15 @@ impl QueueBackend for InlineBackend {
         &self,
         task: Arc<PlanTask>,
         _: Option<&Plan>,
-    ) -> Option<OutputReceiver> {
-        let has_idle_core = self.pool.count_jobs().idle_count > 0;
-        let ticket = has_idle_core.then(|| self.submit_task(task.clone()).mark_as_long())?;
-        Some(self.create_receiver(ticket, task))
+    ) -> Option<SpeculativeRound> {
+        if self.pool.count_jobs().idle_count == 0 {
+            return None;
+        }
+        let level = Some(self.level);
+        let (ticket, preview) = self
+            .pool
+            .submit_speculative_task(&self.build, level, task.clone());
+        Some((self.create_receiver(ticket, task), preview))
     }
 
     fn start_subsearches(

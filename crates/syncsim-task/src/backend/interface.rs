@@ -5,6 +5,7 @@ use std::task::Poll;
 use std::time::{Duration, Instant};
 
 use syncsim_core::plan::Plan;
+use syncsim_core::result::ExecutionResult;
 use syncsim_executor::{Executor, ExecutorError};
 use syncsim_runner::ExecutionLimits;
 use syncsim_shrink::{Subsearch, SubsearchResult};
@@ -37,6 +38,11 @@ pub type OutputReceiver = Box<dyn FnOnce(Option<Instant>) -> RoundOutput + Send 
 /// Calling it does not block. It is ready with `None` if the subsearch has no result on that core.
 /// Dropping it cancels the subsearch.
 pub type SubsearchReceiver = Box<dyn FnMut() -> Poll<Option<SubsearchResult>> + Send + Sync>;
+
+/// Calling it does not block. It returns the result of a completed execution, which the task's receiver returns too.
+pub type ResultPreview = Box<dyn Fn() -> Option<ExecutionResult> + Send + Sync>;
+
+pub type SpeculativeRound = (OutputReceiver, ResultPreview);
 
 pub type StartedSubsearch = (Subsearch, SubsearchReceiver);
 
@@ -77,8 +83,11 @@ pub trait QueueBackend: Send + Sync {
         &self,
         task: Arc<PlanTask>,
         _seed_plan: Option<&Plan>,
-    ) -> Option<OutputReceiver> {
-        (self.count_jobs().idle_count > 1).then(|| self.start_round(task))
+    ) -> Option<SpeculativeRound> {
+        if self.count_jobs().idle_count <= 1 {
+            return None;
+        }
+        Some((self.start_round(task), Box::new(|| None)))
     }
 
     fn count_jobs(&self) -> JobCounts;

@@ -8,7 +8,8 @@ use syncsim_runner::ExecutionLimits;
 use syncsim_shrink::Subsearch;
 
 use super::interface::{
-    JobCounts, OutputReceiver, QueueBackend, StartedSubsearch, create_deadline_error,
+    JobCounts, OutputReceiver, QueueBackend, SpeculativeRound, StartedSubsearch,
+    create_deadline_error,
 };
 use crate::task::PlanTask;
 
@@ -40,12 +41,12 @@ impl QueueBackend for InterruptibleBackend {
         &self,
         task: Arc<PlanTask>,
         seed_plan: Option<&Plan>,
-    ) -> Option<OutputReceiver> {
+    ) -> Option<SpeculativeRound> {
         if self.is_past_end_time() {
             return None;
         }
-        let receiver = self.backend.start_speculative_round(task, seed_plan)?;
-        Some(self.add_end_time(receiver))
+        let (receiver, preview) = self.backend.start_speculative_round(task, seed_plan)?;
+        Some((self.add_end_time(receiver), preview))
     }
 
     fn start_subsearches(

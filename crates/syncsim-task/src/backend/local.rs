@@ -1,18 +1,20 @@
 //! Runs the tasks of several builds on this machine's cores, oldest first.
 
 use std::collections::BTreeMap;
-use std::sync::{Arc, Condvar, Mutex, MutexGuard, mpsc};
+use std::sync::{Arc, Condvar, Mutex, MutexGuard, OnceLock, mpsc};
 use std::task::Poll;
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
 use syncsim_core::plan::Plan;
+use syncsim_core::result::ExecutionResult;
 use syncsim_executor::{AbortHandle, Build, Executor, ExecutorError, unpin_thread};
-use syncsim_runner::{BuildDigest, ContainmentLevel, ExecutionLimits};
+use syncsim_runner::{Attempt, BuildDigest, ContainmentLevel, ExecutionLimits};
 use syncsim_shrink::Subsearch;
 
 use super::interface::{
-    JobCounts, OutputReceiver, QueueBackend, RoundOutput, StartedSubsearch, create_deadline_error,
+    JobCounts, OutputReceiver, QueueBackend, ResultPreview, RoundOutput, SpeculativeRound,
+    StartedSubsearch, create_deadline_error,
 };
 use crate::execution::run_task;
 use crate::spread::batch::CandidateBatch;
@@ -54,6 +56,8 @@ struct WaitingTask {
     level: Option<ContainmentLevel>,
     task: Arc<PlanTask>,
     sender: mpsc::Sender<RoundOutput>,
+    /// Only a speculative task has one.
+    preview: Option<Arc<OnceLock<ExecutionResult>>>,
 }
 
 struct LocalBackend {
@@ -68,14 +72,14 @@ pub(crate) struct Ticket {
     id: u64,
     /// The mutex only makes the ticket `Sync`.
     receiver: Mutex<mpsc::Receiver<RoundOutput>>,
-    /// Whether its cancellation aborts even a young task.
-    is_long: bool,
+    /// Such a task may take minutes, so its cancellation aborts it at any age.
+    is_speculative: bool,
 }
 
 impl Drop for Ticket {
     fn drop(&mut self) {
         self.withdraw_task();
-        if self.is_long {
+        if self.is_speculative {
             self.abort_task(Duration::ZERO);
         } else {
             self.abort_task(MIN_ABORT_AGE);
@@ -84,13 +88,6 @@ impl Drop for Ticket {
 }
 
 impl Ticket {
-    /// For a task that may take minutes, and so must not run to its end after a cancellation.
-    #[must_use]
-    pub fn mark_as_long(mut self) -> Self {
-        self.is_long = true;
-        self
-    }
-
     /// Returns `None` if the task has not ended.
     pub fn try_receive_output(&self) -> Option<RoundOutput> {
         let receiver = self.receiver.lock().expect("no holder panics");
@@ -233,6 +230,15 @@ impl LocalPool {
         self.shared.submit_task(build, level, task)
     }
 
+    pub(crate) fn submit_speculative_task(
+        &self,
+        build: &Build,
+        level: Option<ContainmentLevel>,
+        task: Arc<PlanTask>,
+    ) -> (Ticket, ResultPreview) {
+        self.shared.submit_speculative_task(build, level, task)
+    }
+
     pub(crate) fn count_jobs(&self) -> JobCounts {
         self.shared.lock_state().count_jobs()
     }
@@ -274,13 +280,17 @@ impl QueueBackend for LocalBackend {
         &self,
         task: Arc<PlanTask>,
         _: Option<&Plan>,
-    ) -> Option<OutputReceiver> {
+    ) -> Option<SpeculativeRound> {
         if self.count_jobs().idle_count <= 1 {
             return None;
         }
-        let ticket = self.shared.submit_task(&self.build, self.level, task);
-        let ticket = ticket.mark_as_long();
-        Some(Box::new(move |deadline| ticket.wait_for_output(deadline)))
+        let (ticket, preview) = self
+            .shared
+            .submit_speculative_task(&self.build, self.level, task);
+        Some((
+            Box::new(move |deadline| ticket.wait_for_output(deadline)),
+            preview,
+        ))
     }
 
     fn start_subsearches(
@@ -334,6 +344,28 @@ impl SharedState {
         level: Option<ContainmentLevel>,
         task: Arc<PlanTask>,
     ) -> Ticket {
+        self.add_task(build, level, task, None)
+    }
+
+    fn submit_speculative_task(
+        self: &Arc<Self>,
+        build: &Build,
+        level: Option<ContainmentLevel>,
+        task: Arc<PlanTask>,
+    ) -> (Ticket, ResultPreview) {
+        let preview = Arc::new(OnceLock::new());
+        let ticket = self.add_task(build, level, task, Some(preview.clone()));
+        (ticket, Box::new(move || preview.get().cloned()))
+    }
+
+    fn add_task(
+        self: &Arc<Self>,
+        build: &Build,
+        level: Option<ContainmentLevel>,
+        task: Arc<PlanTask>,
+        preview: Option<Arc<OnceLock<ExecutionResult>>>,
+    ) -> Ticket {
+        let is_speculative = preview.is_some();
         let (sender, receiver) = mpsc::channel();
         let mut state = self.lock_state();
         state.next_task_id += 1;
@@ -344,6 +376,7 @@ impl SharedState {
                 level,
                 task,
                 sender,
+                preview,
             };
             state.waiting_tasks.insert(id, task);
             self.start_threads(&mut state);
@@ -354,7 +387,7 @@ impl SharedState {
             shared: self.clone(),
             id,
             receiver: Mutex::new(receiver),
-            is_long: false,
+            is_speculative,
         }
     }
 
@@ -400,6 +433,11 @@ impl SharedState {
             let is_aborted = |it: &Executor| it.get_abort_handle().check_not_aborted().is_err();
             if let Some(executor) = executor.take_if(|it| result.is_ok() && !is_aborted(it)) {
                 state.idle_executors.push((key, executor));
+            }
+            if let Some(preview) = &task.preview
+                && let Ok(TaskOutput::Candidate(Attempt::Completed(report), _)) = &result
+            {
+                _ = preview.set(report.result.clone());
             }
             _ = task.sender.send(result.into());
         }

@@ -17,7 +17,7 @@ use super::search::LeasedSearch;
 use super::seed_plans::SeedPlanKey;
 use crate::backend::inline::InlineBackend;
 use crate::backend::interface::{
-    JobCounts, OutputReceiver, QueueBackend, RoundOutput, StartedSubsearch,
+    JobCounts, OutputReceiver, QueueBackend, RoundOutput, SpeculativeRound, StartedSubsearch,
 };
 use crate::backend::local::Ticket;
 use crate::execution::run_task;
@@ -126,16 +126,24 @@ impl QueueBackend for SpreadingBackend {
         &self,
         task: Arc<PlanTask>,
         seed_plan: Option<&Plan>,
-    ) -> Option<OutputReceiver> {
+    ) -> Option<SpeculativeRound> {
         let shared = self.0.clone();
-        if let Some(receiver) = shared.inline.start_speculative_round(task.clone(), None) {
-            return Some(receiver);
+        if let Some(round) = shared.inline.start_speculative_round(task.clone(), None) {
+            return Some(round);
         }
         let batch = shared.send_speculative_plan(task.find_candidate()?, seed_plan?)?;
         let sent_at = Instant::now();
-        Some(Box::new(move |deadline| {
-            shared.race_helper(task, batch, sent_at, deadline)
-        }))
+        let batch = Arc::new(Mutex::new(batch));
+        // Only the receiver keeps the batch from being canceled.
+        let previewed_batch = Arc::downgrade(&batch);
+        let preview = move || {
+            let batch = previewed_batch.upgrade()?;
+            let mut batch = batch.try_lock().ok()?;
+            batch.wait_until(Instant::now());
+            Some(batch.find_report(0)?.1.result.clone())
+        };
+        let receiver = move |deadline| shared.race_helper(task, batch, sent_at, deadline);
+        Some((Box::new(receiver), Box::new(preview)))
     }
 
     fn flush_rounds(&self, candidate_duration: Duration) {
@@ -382,13 +390,15 @@ impl SharedState {
     fn race_helper(
         &self,
         task: Arc<PlanTask>,
-        mut batch: SentBatch,
+        shared_batch: Arc<Mutex<SentBatch>>,
         sent_at: Instant,
         deadline: Option<Instant>,
     ) -> RoundOutput {
+        let mut batch = shared_batch.lock().expect("no holder panics");
         if batch.wait_until(Instant::now()) || sent_at.elapsed() < MIN_RACE_AGE {
             let output = self.accept_report(&batch, 0);
             drop(batch);
+            drop(shared_batch);
             return output.unwrap_or_else(|| self.run_locally(task, deadline));
         }
         self.inline.race_task(task, deadline, || {

@@ -197,7 +197,7 @@ impl Fixture {
     fn start_speculative_candidate(&self) -> CandidateRunner {
         let mut runner = CandidateRunner::new(&self.queue, LONG_LIMITS);
         let task = runner.start_speculative_plan(&self.candidates[0], &self.plan);
-        runner.adopt_task(task.unwrap());
+        runner.adopt_task(task.unwrap().0);
         self.leader.wait_until(|state| state.input_sizes.len() == 1);
         std::thread::sleep(RACE_DELAY);
         runner
@@ -328,6 +328,27 @@ fn canceled_whole_plan_frees_its_spare_core_at_any_age() {
         drop(task);
         wait_until(|| runner.queue.count_jobs().idle_count == 2);
     }
+}
+
+#[test]
+fn preview_has_the_result_of_a_helper_or_a_spare_core_and_records_no_machine() {
+    let fixture = Fixture::start(Some(start_executor(BUG_OPTION, Full)));
+    let plan = &fixture.candidates[0];
+    let expected = fixture.list_expected_outcomes().remove(0);
+    let spare_core = InlineBackend::new(start_executor(BUG_OPTION, Full).into(), 1);
+    for queue in [spare_core.into(), fixture.queue.clone()] {
+        let mut runner = CandidateRunner::new(&queue, Default::default());
+        let (task, preview) = runner.start_speculative_plan(plan, &fixture.plan).unwrap();
+        wait_until(|| preview().is_some());
+        assert_eq!(
+            preview().map(Box::new).map(RetryOutcome::Completed),
+            expected
+        );
+        assert_eq!(fixture.helpers.list_machines(), []);
+        runner.adopt_task(task);
+        assert_eq!(runner.execute_plan(plan, None).unwrap(), expected);
+    }
+    assert_eq!(fixture.helpers.list_machines(), [HELPER]);
 }
 
 /// Returns the first failure of `scenario`, shrunk.
