@@ -5,7 +5,7 @@
 //! (journal/judgement-lookahead.md).
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -61,6 +61,33 @@ impl Ranking {
         self.executions.truncate(max_count);
         self.sample_count += 1;
     }
+
+    /// Job slots may be scarce, so an execution that few samples have waits for the remaining samples.
+    fn list_due_executions(&self) -> impl Iterator<Item = &(ExecutionKey, Plan)> {
+        self.executions.iter().filter(|(key, _)| {
+            self.sample_count == SAMPLE_COUNT
+                || self.count_samples(*key) * 2 > self.sample_count + 1
+        })
+    }
+
+    fn count_samples(&self, key: ExecutionKey) -> u64 {
+        self.ranks.get(&key).map_or(0, |(Reverse(count), _)| *count)
+    }
+
+    /// Returns the least probable running task of the build of `key`, if it is at most half as probable as `key`.
+    fn find_displaced_task(
+        &self,
+        key: ExecutionKey,
+        running_keys: &[ExecutionKey],
+    ) -> Option<ExecutionKey> {
+        let keys = running_keys
+            .iter()
+            .copied()
+            .filter(|it| it.build == key.build);
+        let other_key = keys.min_by_key(|&it| self.count_samples(it))?;
+        let is_improbable = self.count_samples(other_key) * 2 <= self.count_samples(key);
+        (self.sample_count == SAMPLE_COUNT && is_improbable).then_some(other_key)
+    }
 }
 
 impl Lookahead<'_> {
@@ -75,12 +102,14 @@ impl Lookahead<'_> {
         let max_task_count = MAX_HELD_STEP_COUNT / seed.plan.steps.len().max(1);
         let max_task_count = max_task_count.clamp(MIN_TASK_COUNT, MAX_TASK_COUNT);
         let mut ranking = Ranking::default();
+        let mut displacing_keys = BTreeSet::new();
         let started_at = Instant::now();
         let mut busy_duration = Duration::ZERO;
         let mut timeout = POLL_INTERVAL;
         while !self.progress.wait_for_end(timeout) {
             let step_started_at = Instant::now();
-            let has_next_sample = self.advance_ranking(&mut ranking, &seed, max_task_count);
+            let has_next_sample =
+                self.advance_ranking(&mut ranking, &mut displacing_keys, &seed, max_task_count);
             busy_duration += step_started_at.elapsed();
             timeout = (busy_duration * TIME_SHARE_DIVISOR).saturating_sub(started_at.elapsed());
             if !has_next_sample {
@@ -94,6 +123,7 @@ impl Lookahead<'_> {
     fn advance_ranking(
         &self,
         ranking: &mut Ranking,
+        displacing_keys: &mut BTreeSet<ExecutionKey>,
         seed: &FailingSeed<'_>,
         max_task_count: usize,
     ) -> bool {
@@ -123,8 +153,18 @@ impl Lookahead<'_> {
                 self.cancel_improbable_tasks(ranking, max_task_count);
             }
         }
-        for (key, plan) in &ranking.executions {
-            if self.progress.count_tasks() < max_task_count {
+        for (key, plan) in ranking.list_due_executions() {
+            if self.progress.count_tasks() >= max_task_count || self.progress.has_started(*key) {
+                continue;
+            }
+            // A plan may fail to start for its own sake, so each one displaces at most one task.
+            if !self.start_task(*key, plan, seed.plan)
+                && !displacing_keys.contains(key)
+                && let Some(other_key) =
+                    ranking.find_displaced_task(*key, &self.progress.list_running_tasks())
+            {
+                displacing_keys.insert(*key);
+                self.progress.retain_tasks(|it| it != other_key);
                 self.start_task(*key, plan, seed.plan);
             }
         }
@@ -141,19 +181,18 @@ impl Lookahead<'_> {
         }
     }
 
-    fn start_task(&self, key: ExecutionKey, plan: &Plan, own_plan: &Plan) {
-        if self.progress.has_started(key) || self.progress.has_ended() {
-            return;
+    /// Returns false if `plan` has not started, mostly because no job slot of its build is idle.
+    fn start_task(&self, key: ExecutionKey, plan: &Plan, own_plan: &Plan) -> bool {
+        if self.progress.has_ended() {
+            return false;
         }
         // An extra plan has the seed that generated it. Any other derives from the judged seed's plan.
         let extra_plan = self.progress.find_generated_plan(plan.seed);
         let seed_plan = extra_plan.as_deref().unwrap_or(own_plan);
-        if let Some(task) = self
+        let task = self
             .executor
-            .start_speculative_plan(key.build, plan, seed_plan)
-        {
-            self.progress.add_task(key, task);
-        }
+            .start_speculative_plan(key.build, plan, seed_plan);
+        task.map(|task| self.progress.add_task(key, task)).is_some()
     }
 
     /// The error ends a prediction. The judgement is then executing a plan on the build's only runner.
@@ -167,5 +206,47 @@ impl Lookahead<'_> {
         self.progress
             .add_generated_plan(seed, Arc::new(plan.clone()));
         Ok(plan)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use syncsim_gate::BuildRole;
+    use syncsim_generator::generate_plan;
+
+    use super::*;
+
+    #[test]
+    fn frequent_executions_start_first_and_displace_rare_ones_of_their_build() {
+        let create_execution = |(build, seed)| {
+            let plan = generate_plan(&Default::default(), &Default::default(), Seed(seed)).unwrap();
+            (ExecutionKey::new(build, &plan), plan)
+        };
+        let builds = [BuildRole::Current; 3]
+            .into_iter()
+            .chain([BuildRole::Baseline]);
+        let executions = Vec::from_iter(builds.zip(0..).map(create_execution));
+        let [rare, common, certain, other_build] = [0, 1, 2, 3].map(|index| executions[index].0);
+        let sample_counts = [2, 12, SAMPLE_COUNT, 1];
+        let list_due_keys = |it: &Ranking| Vec::from_iter(it.list_due_executions().map(|it| it.0));
+        let mut ranking = Ranking::default();
+        for index in 0..SAMPLE_COUNT {
+            assert_eq!(ranking.find_displaced_task(certain, &[rare]), None);
+            let sample = executions
+                .iter()
+                .zip(sample_counts)
+                .filter(|it| index < it.1);
+            ranking.add_sample(Vec::from_iter(sample.map(|it| it.0.clone())), 3);
+            if index == 3 {
+                assert_eq!(list_due_keys(&ranking), [common, certain]);
+            }
+        }
+        assert_eq!(list_due_keys(&ranking), [certain, common, rare]);
+        let find_displaced_task = |keys: &[_]| ranking.find_displaced_task(certain, keys);
+        assert_eq!(
+            find_displaced_task(&[common, rare, other_build]),
+            Some(rare)
+        );
+        assert_eq!(find_displaced_task(&[common, other_build]), None);
     }
 }

@@ -151,6 +151,13 @@ impl SharedProgress {
         self.lock_state().tasks.len()
     }
 
+    /// Returns the tasks without an early result.
+    pub fn list_running_tasks(&self) -> Vec<ExecutionKey> {
+        let state = self.lock_state();
+        let keys = state.tasks.keys().copied();
+        Vec::from_iter(keys.filter(|key| !state.progress.early_results.contains_key(key)))
+    }
+
     /// Cancels `task` if the judgement has reached its execution meanwhile.
     pub fn add_task(&self, key: ExecutionKey, task: (PendingTask, ResultPreview)) {
         let mut state = self.lock_state();
