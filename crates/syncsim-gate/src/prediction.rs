@@ -28,6 +28,8 @@ const MAX_GUESS_COUNT: usize = 256;
 const FAILURE_PERCENT: u64 = 40;
 /// Of a plan whose event limit the gate has lowered.
 const EVENT_LIMIT_PERCENT: u64 = 33;
+/// In multiples of the events of the seed's plan.
+const MAX_PASS_EVENT_FACTOR: u64 = 4;
 
 /// One plan on one build.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -96,7 +98,7 @@ struct GuessingExecutor<'a> {
     /// The seed's shrunk failure.
     failure: &'a ShrunkFailure,
     key: RandomKey,
-    /// The guess for each whole plan.
+    /// Those of the seed's plan, or an estimate.
     whole_event_count: u64,
     own_plan_hash: u128,
     guesses: BTreeMap<ExecutionKey, ExecutionResult>,
@@ -151,12 +153,18 @@ impl GuessingExecutor<'_> {
         } else {
             Outcome::Pass
         };
+        // The events decide where a budget ends. A violation ends an execution, so a pass may have many more.
+        let event_factor = match outcome {
+            _ if !is_whole => 0,
+            Outcome::Pass => 1 + draw_percent("events") % MAX_PASS_EVENT_FACTOR,
+            _ => 1,
+        };
         ExecutionResult {
             outcome,
             trace_hash: TraceHash::default(),
             client_count: 1,
             edit_count: 1,
-            event_count: if is_whole { self.whole_event_count } else { 0 },
+            event_count: self.whole_event_count.saturating_mul(event_factor),
             coverage: Coverage {
                 required_edit_count: 1,
                 checked_edit_count: 1,
