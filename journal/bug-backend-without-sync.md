@@ -48,7 +48,7 @@ backend's restart, it takes the author offline for 1 s or restarts it. The seed 
 | Defective engine | Before | Now |
 | --- | --- | --- |
 | The Python engine of `tests/known-issues/regressions/oracles_unsynced_recovery_behind_timer` | 0 of 100 | 23 of 100 |
-| `environment::recovery_without_sync_fails_although_clients_send_only_periodically`, whose clients ignore connectivity | Not measured | 22 of 200 |
+| `environment::recovery_without_sync_fails_although_clients_send_only_periodically`, whose clients ignore connectivity | 0 of 200 | 22 of 200 |
 
 The two earlier engines keep their 263 and 42 failures. Only a backend that has acknowledged three edits late beside unsynced writes gets the fourth, so other seeds keep their trace hashes.
 The first test also has a correct backend with an unsynced log, which gets that edit and passes.

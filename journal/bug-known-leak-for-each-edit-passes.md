@@ -53,3 +53,7 @@ array or object that the creations have extended for its documents. `creation_le
 
 **Not fixed** for an engine without updates, by the argument above. [oracles_creation_leak_without_updates_passes](../tests/known-issues/bugs/oracles_creation_leak_without_updates_passes)
 is expected to fail.
+
+**A contract key for the resources of an item, rejected.** Its default must either allow a connection for each item, as today, or forbid it. A prototype forbade it for an engine without updates.
+The known issue's leak then failed 2 of 32 seeds. So did a variant that sends on each new connection, as a client with one for each document does. Each default gives one wrong answer, so the key would be
+an option and no fix. Today's default at least lists the case as untested.

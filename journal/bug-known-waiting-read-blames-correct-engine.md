@@ -28,4 +28,16 @@ of such an engine, and so pass its defects in merging. Executing a failed plan a
 pass a lost edit. No read can tell either: each result is one tick old, and the tick that returns it may have changed the state.
 
 **Why no verdict can be right without the wait.** Take the same engine, but let it show its received edits at the start of `applyEdit` instead of in the tick. That one is defective: it applies offsets to another text than it
-returned. Both return the same reads at the same times, and end with the same text. Only a wait beyond their delay separates them, and the contract states no delay below `max_convergence_time`. That wait was written, but not run.
+returned. Both return the same reads at the same times, and end with the same text. Only a wait beyond their delay separates them, and the contract states no delay below `max_convergence_time`.
+
+**A contract key for the delay, rejected.** A prototype took the wait from the contract. These are the failures in 24 seeds of the known issue's engine, which shows received edits up to 32 s late,
+and of a defective copy that merges concurrent insertions by their offsets:
+
+| Wait | Correct engine | Defective merge |
+| --- | --- | --- |
+| 10 s, as today | 8 | 24 |
+| 40 s, which that engine would declare | 0 | 24 |
+| 10 minutes, the default of `max_convergence_time` | 0 | 0 |
+
+So a declared delay works, but no default is safe: the only one that blames no correct engine passes the defective merge. The key would be an option and no fix, so we did not add it.
+An adapter gets the same result if its read takes the snapshot after the wait, as the test's control does.
