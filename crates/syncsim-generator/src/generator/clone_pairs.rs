@@ -10,6 +10,10 @@ use super::shuffle_clients;
 use crate::scenario::Scenario;
 
 const FEATURE_NAME: &str = "device_clones";
+/// The clients of a pair get no step of access and no query. So a swarm seed with such faults has at most one
+/// pair for this many clients, except in one of [`SEEDS_PER_ALL_PAIRS`] seeds (journal/detection-with-new-faults.md).
+const CLIENTS_PER_PAIR: u32 = 8;
+const SEEDS_PER_ALL_PAIRS: u64 = 5;
 
 #[derive(Clone, Copy)]
 pub(super) struct ClonePair {
@@ -48,7 +52,16 @@ pub(super) fn draw_clone_pairs(
     clients.retain(|&client| features.is_allowed_on(client, FaultKind::DeviceClone));
     let find_kind = |client: ClientId| features.contracts.find_kind_index(client.into());
     let mut pairs = Vec::new();
-    let max_count = get_clone_count(scenario).sample(key) as usize;
+    let mut max_count = get_clone_count(scenario).sample(key) as usize;
+    if features.is_swarm()
+        && features.has_restricting_fault()
+        && key
+            .derive_named("all pairs")
+            .draw_below(SEEDS_PER_ALL_PAIRS)
+            != 0
+    {
+        max_count = max_count.min((client_count / CLIENTS_PER_PAIR) as usize);
+    }
     while pairs.len() < max_count
         && let Some(source) = clients.pop()
     {

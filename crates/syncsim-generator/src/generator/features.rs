@@ -10,6 +10,11 @@ use syncsim_core::time::VirtualDuration;
 use super::choose_value;
 use crate::scenario::Scenario;
 
+pub(super) const GRANTS: &str = "grants";
+pub(super) const REVOCATIONS: &str = "revocations";
+pub(super) const READ_ONLY_MEMBERS: &str = "read_only_members";
+pub(super) const SUBSCRIPTIONS: &str = "subscriptions";
+
 pub(super) struct FeatureSelection<'a> {
     /// What all clients of the plan promise together.
     pub contract: &'a Contract,
@@ -81,6 +86,14 @@ impl<'a> FeatureSelection<'a> {
     /// Returns whether the feature `name`, which injects faults of `kind`, is on in this seed.
     pub fn is_fault_enabled(&self, name: &str, kind: FaultKind) -> bool {
         self.is_fault_allowed(kind) && self.is_selected(name)
+    }
+
+    /// Returns whether a feature that restricts a client's access or items is on in this seed.
+    pub fn has_restricting_fault(&self) -> bool {
+        self.is_fault_enabled(GRANTS, FaultKind::Grant)
+            || self.is_fault_enabled(REVOCATIONS, FaultKind::Revoke)
+            || self.is_fault_enabled(READ_ONLY_MEMBERS, FaultKind::ReadOnlyMember)
+            || self.is_fault_enabled(SUBSCRIPTIONS, FaultKind::Subscription)
     }
 
     pub fn is_selected(&self, name: &str) -> bool {

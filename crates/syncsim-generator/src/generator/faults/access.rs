@@ -14,6 +14,7 @@ use syncsim_core::time::{VirtualDuration, VirtualTime};
 
 use super::FaultGenerator;
 use crate::generator::aiming::targeting::EditTarget;
+use crate::generator::features::{GRANTS, READ_ONLY_MEMBERS, REVOCATIONS};
 use crate::generator::reads::LOAD_TIME;
 use crate::generator::{Generator, choose_value};
 
@@ -55,7 +56,7 @@ impl Generator<'_> {
         let count = &self.scenario.access.grant_count;
         let mut owners = None;
         let mut exclusions = Exclusions::new();
-        for key in self.draw_fault_keys("grants", FaultKind::Grant, count) {
+        for key in self.draw_fault_keys(GRANTS, FaultKind::Grant, count) {
             let owners = owners.get_or_insert_with(|| self.find_owners());
             let edit = self.draw_member_edit(FaultKind::Grant, owners, key);
             let member = (edit.client, edit.notebook);
@@ -78,7 +79,7 @@ impl Generator<'_> {
         let count = &self.scenario.access.read_only_count;
         let mut owners = None;
         let mut exclusions = Exclusions::new();
-        for key in self.draw_fault_keys("read_only_members", FaultKind::ReadOnlyMember, count) {
+        for key in self.draw_fault_keys(READ_ONLY_MEMBERS, FaultKind::ReadOnlyMember, count) {
             let owners = owners.get_or_insert_with(|| self.find_owners());
             // Every member is as likely as an active author, whose conflicts other faults need.
             let notebook = self
@@ -107,7 +108,7 @@ impl Generator<'_> {
         let count = &self.scenario.access.revoke_count;
         let mut owners = None;
         let mut exclusions = Exclusions::new();
-        for key in self.draw_fault_keys("revocations", FaultKind::Revoke, count) {
+        for key in self.draw_fault_keys(REVOCATIONS, FaultKind::Revoke, count) {
             let owners = owners.get_or_insert_with(|| self.find_owners());
             let edit = self.draw_member_edit(FaultKind::Revoke, owners, key);
             let member = (edit.client, edit.notebook);

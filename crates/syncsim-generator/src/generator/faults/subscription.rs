@@ -14,6 +14,7 @@ use syncsim_core::random::{Probability, RandomKey};
 use syncsim_core::time::{VirtualDuration, VirtualTime};
 
 use super::FaultGenerator;
+use crate::generator::features::SUBSCRIPTIONS;
 use crate::generator::reads::LOAD_TIME;
 use crate::generator::{Generator, choose_value};
 use crate::scenario::{MAX_ENTRY_COUNT, Scenario};
@@ -64,7 +65,7 @@ impl Generator<'_> {
 
     fn add_subscriptions(&mut self) {
         let count = get_subscriber_count(self.scenario);
-        let keys = self.draw_fault_keys("subscriptions", FaultKind::Subscription, count);
+        let keys = self.draw_fault_keys(SUBSCRIPTIONS, FaultKind::Subscription, count);
         let common_key = self.key.derive_named("common queries");
         let is_common =
             self.features.is_swarm() && common_key.draw_below(SEEDS_PER_COMMON_QUERY) == 0;
