@@ -22,6 +22,9 @@ pub(super) const BANDWIDTH_LIMIT: FaultGenerator = FaultGenerator {
 const SWARM_BITS_PER_SECOND: Distribution<u32> = Distribution::LogUniform(8_000, 1_000_000);
 /// Each swarm seed limits one of these percentages of the links. A slow client beside fast ones falls behind.
 const LIMITED_PERCENTAGES: [u32; 3] = [30, 60, 100];
+/// Slow links cost CPU time and hide races with the backend's sync, so only one of this many swarm seeds that
+/// select the fault keeps it (journal/detection-with-new-faults.md).
+const SEEDS_PER_LIMITS: u64 = 2;
 
 fn find_bandwidth(scenario: &Scenario) -> Option<Distribution<u32>> {
     let stated = scenario.network.bandwidth_bits_per_second.clone();
@@ -38,6 +41,9 @@ impl Generator<'_> {
             return;
         };
         let key = self.key.derive_named("bandwidth");
+        if self.features.is_swarm() && key.derive_named("kept").draw_below(SEEDS_PER_LIMITS) != 0 {
+            return;
+        }
         let percentage = if self.features.is_swarm() {
             choose_value(key.derive_named("share"), &LIMITED_PERCENTAGES)
         } else {
