@@ -116,12 +116,12 @@ fn correct_engine_passes_and_reaches_all_that_it_declares() {
 fn correct_engine_passes_with_clones() {
     let engine = create_engine("clones", true);
     let mut coverage = Coverage::default();
-    for plan in generate_engine_plans(&engine, 500) {
+    for plan in generate_engine_plans(&engine, 1_500) {
         let result = execute(&engine, &plan);
         assert_eq!(result.outcome, Outcome::Pass, "seed {}", plan.seed);
         coverage.merge(&result.coverage);
     }
-    assert!(coverage.fault_counts["device_clone"] > 100);
+    assert!(coverage.fault_counts["device_clone"] > 200);
 }
 
 #[test]
