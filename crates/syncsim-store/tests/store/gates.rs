@@ -8,14 +8,15 @@ use syncsim_farm::document::Document;
 use syncsim_farm::id::{CampaignId, Digest, ExecutionId, GateIndex};
 use syncsim_farm::limits::{MAX_PAYLOAD_BYTES, MAX_SAMPLE_COUNT};
 use syncsim_farm::message::{
-    BuildKey, CampaignState, FarmError, GateSpec, GateState, GateSubmission, JudgementInput,
-    Payload, Request,
+    BuildKey, CampaignState, FarmError, GateSpec, GateState, GateSubmission, GateTaskInput,
+    JudgementInput, Payload, PrecomputedResult, Request,
 };
 use syncsim_farm::record::{
     ConclusionClass, FileCheckRecord, JudgementOutcome, JudgementRecord, ShrinkRecord, ShrinkResult,
 };
 use syncsim_runner::failure::FailureGroupKey;
 
+use crate::exchange::{create_worker, take_leases};
 use crate::farm::{TestFarm, create_client, create_spec, get_farm_error, wait_until};
 use crate::verdicts::create_failure;
 
@@ -55,6 +56,16 @@ async fn save_shrunk_failures(farm: &TestFarm, campaign: CampaignId, seed_count:
         .await;
 }
 
+async fn save_file_check(farm: &TestFarm, campaign: CampaignId) {
+    let file_check = FileCheckRecord {
+        gate: GATE,
+        file_checks: Payload(FILE_CHECKS.into()),
+        helper_machines: Vec::new(),
+    };
+    farm.save_records(campaign, |batch| batch.file_checks.push(file_check))
+        .await;
+}
+
 fn create_judgement(seed: u64) -> JudgementRecord {
     let file_checks = Digest::from_content(FILE_CHECKS);
     JudgementRecord {
@@ -86,13 +97,7 @@ async fn a_gate_of_several_scans_and_pages_survives_the_restart_of_each_node() {
         .upload_and_submit_with_gate("key", &spec, &gate, &[]);
     let campaign = submission.await.unwrap().overview.id;
     save_shrunk_failures(&farm, campaign, SEED_COUNT).await;
-    let file_check = FileCheckRecord {
-        gate: GATE,
-        file_checks: Payload(FILE_CHECKS.into()),
-        helper_machines: Vec::new(),
-    };
-    farm.save_records(campaign, |batch| batch.file_checks.push(file_check))
-        .await;
+    save_file_check(&farm, campaign).await;
     for id in 1..=3 {
         farm.stop_node(id).await;
         farm.start_node(id);
@@ -117,6 +122,51 @@ async fn a_gate_of_several_scans_and_pages_survives_the_restart_of_each_node() {
     assert_eq!(export.file_checks.unwrap().0, FILE_CHECKS);
     let outcomes = export.judgements.into_iter().map(|entry| entry.outcome);
     assert!(outcomes.eq(records.into_iter().map(|record| record.outcome)));
+}
+
+#[tokio::test]
+async fn a_judgement_gets_the_precomputed_result_of_its_seed_unless_that_machine_is_discarded() {
+    let farm = TestFarm::start(1);
+    let spec = farm.create_spec(0, 1).await;
+    let gate = create_gate(b"inputs");
+    let submission = farm
+        .client
+        .upload_and_submit_with_gate("key", &spec, &gate, &[]);
+    let campaign = submission.await.unwrap().overview.id;
+    save_shrunk_failures(&farm, campaign, 1).await;
+    save_file_check(&farm, campaign).await;
+    let results = [0, 1].map(|seed| PrecomputedResult {
+        campaign,
+        seed: Seed(seed),
+        build: BuildKey::from(&spec),
+        result: Some(Payload(vec![seed as u8].into())),
+    });
+    // It has no triage version, so it gets no judgement. It has saved no record under its name.
+    let mut helper = create_worker("helper", &spec, 1);
+    helper.machine_name = Some("helper".to_owned());
+    helper.precomputed_results = results.to_vec();
+    take_leases(&farm, &mut helper).await;
+
+    let mut judge = create_worker("judge", &spec, 1);
+    judge.triage_version = gate.spec.triage_version;
+    let mut read_attached_results = async || {
+        let mut inputs = Vec::new();
+        wait_until(async || {
+            judge.leases.clear();
+            inputs = take_leases(&farm, &mut judge).await.task_inputs;
+            !inputs.is_empty()
+        })
+        .await;
+        let input: GateTaskInput = inputs[0].1.decode().unwrap();
+        input.precomputed_results
+    };
+    assert_eq!(
+        read_attached_results().await,
+        [(helper.machine, results[0].clone())]
+    );
+    let operator = farm.create_operator_client();
+    operator.discard_results("key", "helper").await.unwrap();
+    assert_eq!(read_attached_results().await, []);
 }
 
 #[tokio::test]
