@@ -48,3 +48,26 @@ None was built, so they have reasons and no numbers.
 - A shrink starts from the verdict's result, and does not execute the whole plan. That of seed 9430587 took 0.6 s.
 - A long seed's two executions start together, except where the second waits for a shared result. That wait now ends when a worker is idle.
 - A lost execution precedes every unstarted seed. It restarts at once after a drain, and after the lease timeout otherwise, which a test now checks. Its work is still lost.
+
+## Measurement
+
+The gated campaign of [the second table](night-second-table.md), with 240 seeds from 9430350, on single-job workers with distinct machine names. The runs alternated, on 32 cores with a load average of 77 to 126, so
+the same execution took 66 to 174 s. Only the last column compares the two sides. "After" has only this change, except in the last row, which also has the look-ahead.
+
+| Workers | Side | The last other judgements (half of the cores) | Last verdict | End | From the last verdict to the end |
+| --- | --- | --- | --- | --- | --- |
+| 8 | Before, at 9b9aba30 | 49, 69, 80 s | 94, 121, 140 s | 185, 186, 206 s | **91, 65, 66 s** |
+| 8 | After | 45, 100, 82 s | 82, 184, 203 s | 104, 220, 246 s | **22, 36, 43 s** |
+| 12 | Before | 83 s | 148 s | 229 s | 81 s |
+| 12 | After | 59 s | 158 s | 197 s | 39 s |
+
+**Two of the four pairs ended later after the change,** because the seed's own executions took 143 and 174 s there, against 96 and 112 s. We attribute that to the load, and have not shown it.
+The judgement of that seed took 0.2 to 0.4 s instead of 65 to 90 s. All eight runs had equal failure files, problems, statuses and counts of the gate.
+
+**What remains is the late start.** The precomputation gets its slot when the other triage has ended, and the judgement waits for it. So the end is the first idle slot plus one execution, if that is
+after the verdict. In the night of 1,000 workers, that is about 31 s plus 53 s instead of 129 s (calculated). The seed's two hedges get their slots earlier, and are useless, but no rule can tell a long seed from a stalled machine.
+
+**Wrong guesses.**
+
+- A range of 24 seeds was to show the chain. The seed was then a sample, and its thorough judgement still ran after 110 s, although it had the precomputed result. Remainders are not precomputed.
+- The farm simulation was to cover the result of a discarded machine. It has wrong precomputed results, which the discard repairs, but it still passed when the leader attached those after the discard. A test of the store covers that.
