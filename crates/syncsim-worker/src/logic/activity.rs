@@ -196,7 +196,16 @@ fn add_output(event: &mut TaskEvent, output: &JobOutput) {
     }
     let execution_micros = event.executions.iter().map(|cost| cost.cpu_micros);
     let execution_micros = execution_micros.fold(0, u64::saturating_add);
-    event.cpu_micros = Some(output.usage.cpu_micros.max(execution_micros));
+    // The parts of a judgement include the executions of its helpers, which no campaign's timeline has.
+    let part_micros = output.usage.cpu_parts.iter().map(|(_, micros)| *micros);
+    let part_micros = part_micros.fold(0, u64::saturating_add);
+    event.cpu_micros = Some(
+        output
+            .usage
+            .cpu_micros
+            .max(execution_micros)
+            .max(part_micros),
+    );
     event.cpu_parts.clone_from(&output.usage.cpu_parts);
     event.disk_micros = output.usage.disk_micros;
     event.status = if has_failed {
@@ -210,6 +219,7 @@ fn add_output(event: &mut TaskEvent, output: &JobOutput) {
 mod tests {
     use syncsim_core::id::Seed;
     use syncsim_farm::id::SeedRange;
+    use syncsim_timeline::Purpose;
 
     use super::*;
 
@@ -265,6 +275,21 @@ mod tests {
         run_task(&mut recorder, 3, now);
         recorder.confirm_request(now);
         assert_eq!(list_sent_seeds(&mut recorder, now), [3]);
+    }
+
+    #[test]
+    fn cpu_time_of_a_task_includes_the_executions_of_its_helpers() {
+        let now = Instant::now();
+        let mut recorder = ActivityRecorder::new(now);
+        run_task(&mut recorder, 0, now);
+        let (_, mut event) = recorder.create_activity(now).ended_tasks.remove(0);
+        let mut output = JobOutput::default();
+        output.usage.cpu_parts = vec![(Purpose::Baseline, 30), (Purpose::MaskedSearch, 40)];
+        for (own_micros, expected_micros) in [(35, 70), (80, 80)] {
+            output.usage.cpu_micros = own_micros;
+            add_output(&mut event, &output);
+            assert_eq!(event.cpu_micros, Some(expected_micros));
+        }
     }
 
     #[test]
