@@ -64,6 +64,22 @@ most one more burst for each election. With up to eight teams half a share is al
 
 Rows 4 to 6 gain little for more downloads, or for more of the other teams' slots. What is left is a build, the half speed of shared slots, and the gate's two rounds.
 
+The real benchmark, with `--time-scale 5 --duration 12m`, on a machine of 32 cores with a load average of 70 to 120. The scale multiplies each delay of that machine by five. Times are p95 and the slowest, in seconds.
+
+| Scheduler | Random seed | Steady | Burst with the leader killed |
+| --- | --- | --- | --- |
+| 9b9aba30 | Not recorded | 185; 279 | 364; 474 |
+| 9b9aba30 | Not recorded | 222; 305 | 266; 300 |
+| With the bucket | Not recorded | **347**; 415 | **367**; 473 |
+| With the bucket | Not recorded | 129; 161 | 151; 185 |
+| With the bucket | 1 | 134; 167 | 160; 174 |
+| With the bucket | 2 | 223; 231 | 160; 194 |
+| With the bucket | 3 | 136; 152 | 166; 176 |
+| With the bucket, `--duration 6m` | 8 | 123; 139 | 165; 178 |
+
+The run that missed did not yet list its slowest pull requests, so its cause is not known. It ran beside a compiler and a second fleet, and its steady median was 146 s against 70 to 103 s in the others, which
+suggests the machine. In the run of seed 2, the slowest pull request held over 40 leases and got a fifth of a core from each.
+
 **Wrong guess.** We suspected the leader's death. It does cost an election, and makes a seed's executions serial, but the bucket alone was enough.
 
 ## Full memory
@@ -75,3 +91,5 @@ That works in the scheduler's tests. But with `--full-memory --night-execution-t
 after 700 s. A team expedited only while its oldest campaign held more leases than the others. Nights that
 start together get uneven shares, and without turnover a night with few leases or none limited its team's pull requests to as many. The scheduler's test of that case gave no lease at all.
 A team may now always expedite half of its fair share.
+
+Repeated with the bucket and `--duration 8m`, once on a loaded machine, all 57 pull requests ended within 143 s, and the burst's within 125 s. The first result came after 21 s at the median and 41 s at most, of which the build takes 15 s and the execution up to 15 s.

@@ -2,6 +2,11 @@
 
 use std::time::{Duration, SystemTime};
 
+use syncsim_farm::config::DEFAULT_ELECTION_TIMEOUT;
+
+/// A request on a new connection takes this many round trips, with one to spare.
+const REQUEST_ROUND_TRIP_COUNT: u32 = 4;
+
 #[derive(Clone, Copy, Debug)]
 pub struct Settings {
     /// The state is written to disk after this time, or after `checkpoint_bytes` of changed rows.
@@ -21,6 +26,8 @@ pub struct Settings {
     /// Whether the node's previous run was stopped on purpose. Its workers may have been too, so
     /// its first leadership counts none of them as lost.
     pub follows_orderly_stop: bool,
+    /// The least that Raft draws, and so the longest round trip to a peer.
+    pub election_timeout: Duration,
     pub wall_clock: fn() -> SystemTime,
     #[cfg(feature = "defects")]
     pub defect: Option<Defect>,
@@ -38,6 +45,7 @@ impl Default for Settings {
             max_removal_count: 2048,
             min_reclaimed_bytes: 256 << 10,
             follows_orderly_stop: false,
+            election_timeout: DEFAULT_ELECTION_TIMEOUT,
             wall_clock: SystemTime::now,
             #[cfg(feature = "defects")]
             defect: None,
@@ -46,6 +54,13 @@ impl Default for Settings {
 }
 
 impl Settings {
+    /// Returns the time to add to the timeout of a request to a peer, which suits the default.
+    pub(crate) fn get_timeout_extension(&self) -> Duration {
+        self.election_timeout
+            .saturating_sub(DEFAULT_ELECTION_TIMEOUT)
+            * REQUEST_ROUND_TRIP_COUNT
+    }
+
     #[cfg(feature = "defects")]
     pub(crate) fn has_defect(&self, defect: Defect) -> bool {
         self.defect == Some(defect)

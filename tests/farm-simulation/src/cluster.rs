@@ -341,6 +341,7 @@ fn draw_settings(world: &World) -> Settings {
         },
         min_reclaimed_bytes: 1,
         follows_orderly_stop: false,
+        election_timeout: world.election_timeout,
         wall_clock: std::time::SystemTime::now,
         #[cfg(feature = "defects")]
         defect: world.defect.and_then(crate::Defect::to_store_defect),

@@ -9,6 +9,7 @@ mod code_sharing;
 mod cores;
 mod discard;
 mod disk;
+mod distant_nodes;
 mod engine;
 mod failover;
 mod fault_injector;
@@ -237,6 +238,21 @@ pub fn count_expired_leases(seed: u64, sync_latency: Duration) -> Option<u64> {
                 .await?
                 .expired_lease_count,
         )
+    })
+}
+
+/// Runs a campaign on store nodes that are `round_trip` apart, and kills the leader during a second
+/// one. Returns the number of terms that each has added, or `None` if one does not end.
+pub fn count_distant_elections(
+    seed: u64,
+    round_trip: Duration,
+    election_timeout: Duration,
+) -> Option<[u64; 2]> {
+    run_in_world(seed, choose_store_count(seed), None, async |world| {
+        let mut world = world.clone();
+        world.election_timeout = election_timeout;
+        world.network.lock_state().peer_round_trip = round_trip;
+        distant_nodes::count_elections(&world).await
     })
 }
 

@@ -37,6 +37,8 @@ pub struct NetworkState {
     pub held_requests: BTreeSet<(Host, StoreId)>,
     /// The share of messages that is lost, and the share that is delayed or duplicated.
     pub loss_percent: u64,
+    /// What each request between store nodes takes more, half of it in each direction.
+    pub peer_round_trip: Duration,
     /// Two hosts have the same store ID while a replaced node still runs.
     pub servers: BTreeMap<Host, Server>,
     pub registry: RegistryModel,
@@ -168,9 +170,20 @@ impl PeerTransport for PeerEndpoint {
         let sender = self.key.store_id;
         let handle =
             move |node: Arc<Node>| async move { node.handle_peer_request(sender, &request).await };
-        self.network
-            .call_server(&self.process, Some(self.key), target, handle)
-            .boxed()
+        let call = self
+            .network
+            .call_server(&self.process, Some(self.key), target, handle);
+        let delay = self.network.lock_state().peer_round_trip / 2;
+        if delay.is_zero() {
+            return call.boxed();
+        }
+        let delayed_call = async move {
+            sleep(delay).await;
+            let response = call.await;
+            sleep(delay).await;
+            response
+        };
+        delayed_call.boxed()
     }
 }
 

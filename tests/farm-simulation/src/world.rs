@@ -2,9 +2,10 @@
 
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
 use syncsim_farm::client::FarmClient;
-use syncsim_farm::config::RetentionPolicy;
+use syncsim_farm::config::{DEFAULT_ELECTION_TIMEOUT, RetentionPolicy};
 use syncsim_farm::id::ClusterId;
 use syncsim_farm::identity::Identity;
 use tokio::time::Instant;
@@ -21,6 +22,7 @@ pub const CLUSTER_ID: ClusterId = ClusterId(1);
 pub struct World {
     pub store_count: u64,
     pub defect: Option<Defect>,
+    pub election_timeout: Duration,
     pub start: Instant,
     pub random: Random,
     pub network: Network,
@@ -41,6 +43,7 @@ impl World {
         Self {
             store_count,
             defect,
+            election_timeout: DEFAULT_ELECTION_TIMEOUT,
             start: Instant::now(),
             network,
             random,
@@ -53,7 +56,7 @@ impl World {
 
     /// Replaces `min_idle_time` by its minimum, so that expiry competes with the workload.
     pub fn set_retention_policy(&self, mut policy: RetentionPolicy) {
-        policy.min_idle_time = std::time::Duration::from_secs(1);
+        policy.min_idle_time = Duration::from_secs(1);
         *self.retention_policy.lock().unwrap() = Some(policy);
         self.history.allow_expiry();
     }

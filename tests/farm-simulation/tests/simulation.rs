@@ -4,10 +4,10 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use syncsim_farm_simulation::{
-    Defect, FleetCampaign, LeaderFault, Race, RunReport, count_expired_leases, measure_failover,
-    measure_verdict_time, run_race, run_seed, run_seed_with_code_sharing, run_seed_with_durations,
-    run_seed_with_faulty_machine, run_seed_with_gates, run_seed_with_long_seeds,
-    run_seed_with_task_queues, run_seeds,
+    Defect, FleetCampaign, LeaderFault, Race, RunReport, count_distant_elections,
+    count_expired_leases, measure_failover, measure_verdict_time, run_race, run_seed,
+    run_seed_with_code_sharing, run_seed_with_durations, run_seed_with_faulty_machine,
+    run_seed_with_gates, run_seed_with_long_seeds, run_seed_with_task_queues, run_seeds,
 };
 
 const JOB_COUNT: usize = 2;
@@ -171,6 +171,20 @@ fn saving_resumes_within_three_virtual_seconds_of_a_leader_fault() {
 fn farm_with_slow_fsyncs_ends_a_campaign_and_loses_no_worker() {
     let run = |seconds| [0, 1].map(|seed| count_expired_leases(seed, Duration::from_secs(seconds)));
     assert_eq!([2, 9].map(run), [[Some(0); 2]; 2]);
+}
+
+#[test]
+fn distant_store_nodes_keep_and_replace_their_leader_with_a_longer_election_timeout() {
+    for millis in [[700, 1500], [2000, 4000]] {
+        let [round_trip, election_timeout] = millis.map(Duration::from_millis);
+        for seed in 0..2 {
+            let counts = count_distant_elections(seed, round_trip, election_timeout);
+            assert!(
+                matches!(counts, Some([0, (1..)])),
+                "{millis:?} {seed}: {counts:?}"
+            );
+        }
+    }
 }
 
 /// Returns how much later the last verdict is saved if the campaign's failures are shrunk, beyond

@@ -11,3 +11,9 @@ pub(super) fn deserialize_duration<'de, D: Deserializer<'de>>(
 ) -> Result<Duration, D::Error> {
     VirtualDuration::deserialize(deserializer).map(Duration::from)
 }
+
+pub(super) fn deserialize_optional_duration<'de, D: Deserializer<'de>>(
+    deserializer: D,
+) -> Result<Option<Duration>, D::Error> {
+    deserialize_duration(deserializer).map(Some)
+}

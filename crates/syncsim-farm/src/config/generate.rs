@@ -128,6 +128,7 @@ impl StoreConfig {
             node_id,
             listen_address: choose_listen_address(&farm.store_addresses[node_id as usize - 1]),
             data_directory: "data".into(),
+            election_timeout: None,
             farm,
             admission: Default::default(),
             scheduler: Default::default(),

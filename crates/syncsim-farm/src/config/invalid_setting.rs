@@ -21,6 +21,8 @@ pub enum InvalidSetting {
     NodeId { node_id: StoreId, store_count: u64 },
     #[error("lease_timeout is {lease_timeout:?}, but must be 3s to 1h")]
     LeaseTimeout { lease_timeout: Duration },
+    #[error("election_timeout is {election_timeout:?}, but must be 400ms to 4s")]
+    ElectionTimeout { election_timeout: Duration },
     #[error("retention.min_idle_time is {min_idle_time:?}, but must be 1s to 1d")]
     MinIdleTime { min_idle_time: Duration },
     #[error(

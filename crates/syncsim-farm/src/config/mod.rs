@@ -77,6 +77,11 @@ impl FarmAccess {
     }
 }
 
+/// It is also the minimum.
+pub const DEFAULT_ELECTION_TIMEOUT: Duration = Duration::from_millis(400);
+/// With a longer one, a failover would outlast the default retry timeout of a client.
+const MAX_ELECTION_TIMEOUT: Duration = Duration::from_secs(4);
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct StoreConfig {
@@ -84,6 +89,15 @@ pub struct StoreConfig {
     pub node_id: StoreId,
     pub listen_address: String,
     pub data_directory: PathBuf,
+    /// It must exceed the round trip between store nodes, and a failover takes a few times as long.
+    /// Without it, [`DEFAULT_ELECTION_TIMEOUT`] applies.
+    #[serde(
+        default,
+        skip_serializing_if = "Option::is_none",
+        serialize_with = "humantime_serde::serialize",
+        deserialize_with = "duration::deserialize_optional_duration"
+    )]
+    pub election_timeout: Option<Duration>,
     pub farm: FarmAccess,
     #[serde(default)]
     pub admission: AdmissionConfig,
@@ -233,6 +247,11 @@ impl ConfigFile for StoreConfig {
         if !(3..=3600).contains(&lease_timeout.as_secs()) {
             return Err(InvalidSetting::LeaseTimeout { lease_timeout });
         }
+        if let Some(election_timeout) = self.election_timeout
+            && !(DEFAULT_ELECTION_TIMEOUT..=MAX_ELECTION_TIMEOUT).contains(&election_timeout)
+        {
+            return Err(InvalidSetting::ElectionTimeout { election_timeout });
+        }
         self.retention
             .iter()
             .try_for_each(RetentionPolicy::validate)
@@ -293,6 +312,31 @@ pub(super) fn is_loopback(address: &str) -> bool {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn election_timeout_is_saved_only_if_it_is_set_and_has_limits() {
+        let temporary_directory = tempfile::tempdir().unwrap();
+        let directory = FarmDirectory::new(temporary_directory.path());
+        let options = FarmOptions {
+            store_addresses: vec!["127.0.0.1:1".into()],
+            teams: vec![Default::default()],
+            worker_port: 0,
+        };
+        directory.generate(&options).unwrap();
+        let path = directory.get_store_config_path(1);
+        let text = std::fs::read_to_string(&path).unwrap();
+        // An earlier release refuses the key.
+        assert!(!text.contains("election_timeout"), "{text}");
+        let load_config = |value| {
+            std::fs::write(&path, format!("election_timeout = '{value}'\n{text}")).unwrap();
+            StoreConfig::load(&path)
+        };
+        load_config("1500ms").unwrap().save(&path).unwrap();
+        let election_timeout = StoreConfig::load(&path).unwrap().election_timeout;
+        assert_eq!(election_timeout, Some(Duration::from_millis(1500)));
+        let results = ["399ms", "400ms", "4s", "4001ms"].map(|value| load_config(value).is_ok());
+        assert_eq!(results, [false, true, true, false]);
+    }
 
     #[test]
     fn lease_timeout_that_overflows_is_rejected() {

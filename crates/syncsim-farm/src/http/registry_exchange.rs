@@ -73,9 +73,11 @@ pub(super) fn create_registry_router(tls: TlsContext) -> Router {
 
 /// Asks the other store nodes for their registries. Until the future ends, this node accepts none
 /// that is sent to it, so a key that was rotated while it was stopped revokes nothing here.
+/// `timeout_extension` is added to the time for which it waits for them.
 pub fn fetch_peer_registries(
     farm: &FarmAccess,
     tls: &TlsContext,
+    timeout_extension: Duration,
 ) -> impl Future<Output = ()> + use<> {
     let guard = tls.get_peer_query_lock().try_write_owned();
     let connections: Vec<_> = (farm.list_stores())
@@ -88,7 +90,7 @@ pub fn fetch_peer_registries(
                 connection.accept_registry(registry).await;
             }
         });
-        _ = timeout(PEER_QUERY_TIMEOUT, join_all(queries)).await;
+        _ = timeout(PEER_QUERY_TIMEOUT + timeout_extension, join_all(queries)).await;
         drop(guard);
     }
 }

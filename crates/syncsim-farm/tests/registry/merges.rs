@@ -141,7 +141,7 @@ async fn old_authority_revokes_nothing_on_a_node_that_starts_after_the_rotation(
     let mut old_worker = old_copy.copy_role(&Identity::Worker);
     old_worker.store_addresses.clone_from(&cluster.addresses);
     let tls = TlsContext::load(&cluster.stores[0]).unwrap();
-    let peer_query = fetch_peer_registries(&cluster.stores[0], &tls);
+    let peer_query = fetch_peer_registries(&cluster.stores[0], &tls, Default::default());
     tokio::spawn(serve_router(listener, tls.clone(), axum::Router::new()));
     // The worker offers the old authority's registry before the node has heard from a peer.
     let old_connection = connect(&old_worker);

@@ -50,7 +50,8 @@ impl Node {
         let node_id = self.config.identity.node_id;
         let index = self.log.get_last_log_id().index().unwrap_or_default();
         tracing::info!("store node {node_id} has recovered up to log index {index} ({path:?})");
-        let config = (raft::create_config().validate())
+        let config = raft::create_config(self.config.settings.election_timeout)
+            .validate()
             .map_err(|error| StoreError::Internal(error.to_string()))?;
         let raft = Raft::new(
             node_id,

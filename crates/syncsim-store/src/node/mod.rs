@@ -123,6 +123,7 @@ impl Node {
                 transport,
                 log.clone(),
                 error,
+                settings.get_timeout_extension(),
             )?,
             timeline_files: TimelineFiles::new(disk.clone(), options.admission.min_free_disk_bytes),
             disk,

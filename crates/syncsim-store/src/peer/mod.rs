@@ -9,6 +9,7 @@ pub(crate) mod validation;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::future::BoxFuture;
@@ -124,6 +125,8 @@ pub(crate) struct Peers {
     fatal_error: Arc<FatalError>,
     boot: Mutex<BootState>,
     append_timeouts: AppendTimeouts,
+    /// What a long round trip adds to each timeout.
+    timeout_extension: Duration,
     unreachable_ids: Mutex<BTreeSet<StoreId>>,
     versions: Mutex<BTreeMap<StoreId, ProtocolVersion>>,
 }
@@ -137,6 +140,7 @@ impl Peers {
         transport: Arc<dyn PeerTransport>,
         log: Log,
         fatal_error: Arc<FatalError>,
+        timeout_extension: Duration,
     ) -> Result<Self, StoreError> {
         let node_id = identity.node_id;
         check_generation(node_id, boot_id, &stored_vector)?;
@@ -156,6 +160,7 @@ impl Peers {
             log,
             fatal_error,
             append_timeouts: AppendTimeouts::default(),
+            timeout_extension,
             unreachable_ids: Mutex::default(),
             versions: Mutex::default(),
             boot: Mutex::new(BootState {
@@ -317,7 +322,8 @@ impl Peers {
         let is_append =
             channel == PeerChannel::Replication && matches!(request, PeerRequest::AppendEntries(_));
         let extension = is_append.then(|| self.append_timeouts.get_extension(target));
-        let duration = request.get_timeout() + extension.unwrap_or_default();
+        let duration =
+            request.get_timeout() + self.timeout_extension + extension.unwrap_or_default();
         let start = Instant::now();
         let call = self.call_without_timeout(target, channel, request);
         let result = (timeout(duration, call).await).unwrap_or(Err(PeerError::Timeout));

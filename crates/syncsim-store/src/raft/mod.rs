@@ -14,6 +14,7 @@ mod storage_suite;
 
 use std::collections::BTreeSet;
 use std::fmt;
+use std::time::Duration;
 
 use bytes::Bytes;
 use openraft::rt::deterministic_rng::DeterministicRng;
@@ -38,9 +39,7 @@ pub(crate) type LogId = alias::LogIdOf<TypeConfig>;
 pub(crate) type Vote = alias::VoteOf<TypeConfig>;
 pub(crate) type SnapshotMeta = alias::SnapshotMetaOf<TypeConfig>;
 
-const HEARTBEAT_INTERVAL_MILLIS: u64 = 100;
-/// A follower starts an election after the maximum plus a random timeout in this range.
-const ELECTION_TIMEOUT_MILLIS: std::ops::Range<u64> = 400..800;
+const HEARTBEAT_COUNT_PER_ELECTION_TIMEOUT: u64 = 4;
 
 /// A serialized [`crate::state::command::Command`]. The log stores and replicates it unparsed.
 #[derive(Clone, Serialize, Deserialize)]
@@ -86,16 +85,19 @@ pub(crate) fn create_bootstrap_entry(node_count: u64) -> Entry {
     }
 }
 
-pub(crate) fn create_config() -> Config {
+pub(crate) fn create_config(election_timeout: Duration) -> Config {
+    // A follower starts an election after the maximum plus a random timeout between the two.
+    let min_millis = election_timeout.as_millis() as u64;
+    let max_millis = 2 * min_millis;
     Config {
-        heartbeat_interval: HEARTBEAT_INTERVAL_MILLIS,
-        election_timeout_min: ELECTION_TIMEOUT_MILLIS.start,
-        election_timeout_max: ELECTION_TIMEOUT_MILLIS.end,
+        heartbeat_interval: min_millis / HEARTBEAT_COUNT_PER_ELECTION_TIMEOUT,
+        election_timeout_min: min_millis,
+        election_timeout_max: max_millis,
         enable_pre_vote: Some(true),
         enable_leader_restore: Some(false),
         allow_log_reversion: Some(false),
         // A leader that hears no majority pauses its heartbeats, so that another can be elected.
-        quorum_loss_probe_interval: Some(2 * ELECTION_TIMEOUT_MILLIS.end),
+        quorum_loss_probe_interval: Some(2 * max_millis),
         // The leader's and the followers' fsyncs overlap.
         broadcast_submitted_on_append: Some(true),
         // A slow checkpoint must not block heartbeats. Admission control bounds the backlog.

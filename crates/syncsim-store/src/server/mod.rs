@@ -108,6 +108,7 @@ pub async fn run_store_with_settings(
     if tls.is_revoked() {
         return Err(StoreError::Replaced { node_id });
     }
+    settings.election_timeout = config.election_timeout.unwrap_or(settings.election_timeout);
     settings.follows_orderly_stop =
         std::fs::remove_file(config.data_directory.join(STOP_MARKER_FILE_NAME)).is_ok();
     let mut shutdown = std::pin::pin!(async {
@@ -210,7 +211,11 @@ async fn run_node(
     let node = node.await?;
     // Binding follows the verification of the files, so that meanwhile callers are refused at once.
     let mut server = JoinSet::new();
-    server.spawn(fetch_peer_registries(&config.farm, tls));
+    server.spawn(fetch_peer_registries(
+        &config.farm,
+        tls,
+        settings.get_timeout_extension(),
+    ));
     server.spawn(notify_replaced_machines(tls.clone()));
     match open_listener(listener, &config.listen_address).await {
         Ok(listener) => drop(server.spawn(serve_store_router(

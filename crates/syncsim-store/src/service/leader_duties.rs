@@ -24,8 +24,8 @@ use crate::state::command::Operation;
 use crate::state::rows::Rows;
 use crate::timeline::{Recorder, TimelineWriter};
 
-/// A leader that has not heard from a majority for this long stops answering.
-const QUORUM_TIMEOUT: Duration = Duration::from_millis(1500);
+/// A leader that has not heard from a majority for this many election timeouts stops answering.
+const QUORUM_TIMEOUT_FACTOR: f64 = 3.75;
 
 pub(super) const HOUSEKEEPING_INTERVAL: Duration = Duration::from_millis(500);
 
@@ -42,8 +42,10 @@ pub(super) const MAX_BACKLOG_BYTES: usize = 64 << 20;
 pub(crate) fn get_leading_vote(node: &Node, raft: &Raft) -> Option<Vote> {
     let receiver = raft.metrics();
     let metrics = receiver.borrow_watched();
+    let election_timeout = node.config.settings.election_timeout;
+    let quorum_timeout = election_timeout.mul_f64(QUORUM_TIMEOUT_FACTOR);
     let has_quorum = node.config.identity.node_count == 1
-        || (metrics.last_quorum_acked).is_some_and(|time| time.elapsed() < QUORUM_TIMEOUT);
+        || (metrics.last_quorum_acked).is_some_and(|time| time.elapsed() < quorum_timeout);
     (metrics.state.is_leader() && has_quorum).then_some(metrics.vote)
 }
 

@@ -1,4 +1,5 @@
-"""A farm stops serving if a round trip between its store nodes takes 500 ms or more."""
+"""`farm status` reports no leader if a round trip between store nodes takes 2 s, although a longer
+`election_timeout` lets campaigns run."""
 
 import asyncio
 import contextlib
@@ -53,8 +54,10 @@ def test_behavior(is_control: bool) -> None:
     proxy_ports = {port: start_proxy(int(port), 0.05 if is_control else 1) for port in ports}
     for node_id, own_port in enumerate(ports, start=1):
         path = Path(f"farm/store-{node_id}/store.toml")
+        path.write_text(f'election_timeout = "4s"\n{path.read_text()}')
         for port in proxy_ports.keys() - {own_port}:
             path.write_text(path.read_text().replace(f':{port}"', f':{proxy_ports[port]}"'))
         farm.start_process(path.parent.name, "store --config", path)
-    result = run_syncsim("farm status --wait 20s", farm.get_client_config(), expected=(0, 1, 4))
-    check_symptom(f"`farm status --wait` exits with {result.status}", result.status != 0)
+    run_syncsim("farm status --wait 10m", farm.get_client_config())
+    result = run_syncsim("farm status", farm.get_client_config(), expected=(0, 1, 4))
+    check_symptom(f"`farm status` exits with {result.status}", result.status != 0)
