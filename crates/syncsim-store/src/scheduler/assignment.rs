@@ -64,7 +64,7 @@ impl Scheduler {
                 break;
             }
         }
-        self.replace_precomputations(&mut worker, &mut response, now);
+        self.replace_speculative_leases(&mut worker, &mut response, now);
         self.preempt_tasks(&mut worker, &mut response, now);
         let shared_job_count = worker.state.shared_job_count.min(job_count);
         // A prefetched lease would take the slot of a queue's task as soon as that ends.
@@ -194,7 +194,7 @@ impl Scheduler {
         let campaign = &self.campaigns[&position.campaign];
         let allows_triage = matches!(
             slot,
-            JobSlot::Idle | JobSlot::Prefetch | JobSlot::Precomputing
+            JobSlot::Idle | JobSlot::Prefetch | JobSlot::Speculative
         );
         let job_count = self.count_build_jobs(campaign);
         let sources = campaign.list_task_sources(position.class, allows_triage, job_count);

@@ -30,7 +30,7 @@ impl Scheduler {
         let has_spare_slot = |worker: &&Worker| {
             (worker.held_request.is_some() && worker.state.idle_job_count > 0)
                 || worker.list_preemptible_leases().next().is_some()
-                || worker.list_precomputations().next().is_some()
+                || worker.list_replaceable_leases(now).next().is_some()
         };
         let workers = self.fleet.workers.values();
         let spare_workers = workers.filter(has_spare_slot).map(|worker| worker.state.id);

@@ -59,7 +59,7 @@ pub(super) fn lacks_free_memory(
         // The task starts after another has ended.
         JobSlot::Prefetch
         | JobSlot::Preempted(_)
-        | JobSlot::Precomputing
+        | JobSlot::Speculative
         | JobSlot::Displaced(_) => false,
     }
 }

@@ -9,7 +9,6 @@ use tokio::time::Instant;
 
 use super::fleet::find_gate_restriction;
 use super::long_seeds::LongSeed;
-use super::slot::JobSlot;
 use super::state::Scheduler;
 use super::task_table::{TaskClass, TaskRun};
 use super::worker::Worker;
@@ -105,22 +104,6 @@ impl Scheduler {
         });
         self.record_contact(id, now);
         self.replies.push((id, response));
-    }
-
-    /// Gives the slots of the precomputations of `worker` to waiting tasks.
-    pub(super) fn replace_precomputations(
-        &mut self,
-        worker: &mut Worker,
-        response: &mut ExchangeResponse,
-        now: Instant,
-    ) {
-        for id in Vec::from_iter(worker.list_precomputations().rev().map(|lease| lease.id)) {
-            if worker.has_isolated_lease()
-                || self.assign_lease(worker, JobSlot::Precomputing, response, now)
-            {
-                self.revoke_lease(worker, id, response, now);
-            }
-        }
     }
 
     /// Takes the results out of a worker's request. `worker` still has the leases of the previous one.

@@ -1,4 +1,4 @@
-//! Takes job slots back from preemptible tasks, so that no execution waits for one.
+//! Takes job slots back from speculative and preemptible tasks, so that no execution waits for one.
 //!
 //! A preempted task counts no attempt, and starts again when a slot is idle.
 
@@ -12,6 +12,23 @@ use super::work_kind::get_work_policy;
 use super::worker::Worker;
 
 impl Scheduler {
+    /// Gives the slots of the speculative leases of `worker` to waiting tasks of any kind.
+    pub(super) fn replace_speculative_leases(
+        &mut self,
+        worker: &mut Worker,
+        response: &mut ExchangeResponse,
+        now: Instant,
+    ) {
+        let leases = worker.list_replaceable_leases(now);
+        for id in Vec::from_iter(leases.map(|lease| lease.id)) {
+            if worker.has_isolated_lease()
+                || self.assign_lease(worker, JobSlot::Speculative, response, now)
+            {
+                self.revoke_lease(worker, id, response, now);
+            }
+        }
+    }
+
     /// Replaces preemptible leases that `worker` held before `response` with waiting executions,
     /// newest first.
     pub(super) fn preempt_tasks(
@@ -42,7 +59,7 @@ impl Scheduler {
         }
     }
 
-    pub(super) fn revoke_lease(
+    fn revoke_lease(
         &mut self,
         worker: &mut Worker,
         id: LeaseId,

@@ -239,7 +239,7 @@ impl Scheduler {
         };
         match slot {
             JobSlot::Idle | JobSlot::Prefetch => true,
-            JobSlot::Precomputing => now >= campaign.waiting_since + REPLACEMENT_DELAY,
+            JobSlot::Speculative => now >= campaign.waiting_since + REPLACEMENT_DELAY,
             JobSlot::Shared => self.may_share_slot(worker, claimant, now),
             JobSlot::Displaced(lease) => self.may_displace(&worker.leases[&lease], claimant, now),
             JobSlot::Preempted(preempted) => {

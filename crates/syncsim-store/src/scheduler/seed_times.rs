@@ -85,7 +85,10 @@ impl Campaign {
     /// Returns the CPU seconds of the seed's execution, if the duration of `kind` depends on it.
     /// Without any result it is a multiple of the mean, which serves a fit as well.
     fn find_seed_cost(&self, kind: TaskKind, index: u64) -> Option<f64> {
-        if matches!(kind, TaskKind::Execute | TaskKind::CheckFiles(_)) {
+        if !matches!(
+            kind,
+            TaskKind::Shrink | TaskKind::Judge(_) | TaskKind::JudgeThoroughly(_)
+        ) {
             return None;
         }
         let measured = self.seed_times.executions.get(&index);
@@ -96,7 +99,7 @@ impl Campaign {
 
     /// Predicts the wall time of the tasks of `kind` at `indexes`. Triage has one task at a time.
     pub fn predict_task(&self, kind: TaskKind, indexes: Range<u64>) -> Prediction {
-        let (duration, relative_error) = if kind == TaskKind::Execute {
+        let (duration, relative_error) = if kind == TaskKind::Execute || kind.is_precomputation() {
             let measured = self.seed_times.executions.get(&indexes.start);
             match measured.filter(|_| indexes.end == indexes.start + 1) {
                 Some(other) => (Some(self.pace.scale_duration(other.cpu_time)), Some(0.0)),

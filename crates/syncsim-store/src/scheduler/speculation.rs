@@ -1,7 +1,7 @@
 //! Shares the job slots that no other task takes among the speculative queues of workers' searches.
 //!
 //! Their leases count against the team's share like any other. They cause no offer of a build, and
-//! never run beside, behind or in place of another task.
+//! never run beside, behind or in place of another task. Any waiting task replaces a long one (`preemption`).
 
 use std::time::Duration;
 

@@ -60,7 +60,7 @@ fn predict_later_triage(campaign: &Campaign, kind: TaskKind, index: u64) -> Dura
         TaskKind::Execute => {
             predict_duration(TaskKind::Shrink) + judgement_times.max().unwrap_or_default()
         }
-        TaskKind::Shrink => judgement_times.max().unwrap_or_default(),
+        TaskKind::Shrink | TaskKind::Precompute(..) => judgement_times.max().unwrap_or_default(),
         _ => Duration::ZERO,
     }
 }
@@ -77,6 +77,10 @@ struct Chains {
 impl Chains {
     /// Adds the chain of the seed at `index`, whose task of `kind` ends after `time`.
     fn add_task(&mut self, campaign: &Campaign, kind: TaskKind, index: u64, time: Duration) {
+        // A pass of the seed cancels its precomputations.
+        if kind.is_precomputation() && campaign.seed_times.has_failed(index) != Some(true) {
+            return;
+        }
         let failure_time = time.saturating_add(predict_later_triage(campaign, kind, index));
         let has_failed = match kind {
             TaskKind::Execute => campaign.seed_times.has_failed(index),

@@ -1,6 +1,7 @@
 //! What the scheduler knows of one connected worker.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use syncsim_farm::id::{CampaignId, LeaseId};
 use syncsim_farm::message::{BuildKey, BuildState, Lease, WorkerState};
@@ -10,6 +11,9 @@ use super::gate::Gate;
 use super::lease::ActiveLease;
 use super::pace::WorkerPace;
 use super::work_kind::{get_work_policy, is_triage};
+
+/// A younger task of a speculative queue is likely to end before a new runner could start.
+const MIN_REPLACED_AGE: Duration = Duration::from_secs(1);
 
 pub(super) struct Worker {
     /// The latest request, without its leases, and with the builds offered since.
@@ -59,6 +63,16 @@ impl Worker {
     pub fn list_precomputations(&self) -> impl DoubleEndedIterator<Item = &Lease> {
         self.list_leases()
             .filter(|lease| lease.task.get_kind().is_precomputation())
+    }
+
+    /// Returns the speculative leases that any waiting task replaces, in the order of their replacement.
+    pub fn list_replaceable_leases(&self, now: Instant) -> impl Iterator<Item = &Lease> {
+        let long_leases = self.leases.values().rev().filter(move |active| {
+            active.lease.campaign.is_speculative_queue() && active.get_age(now) >= MIN_REPLACED_AGE
+        });
+        long_leases
+            .map(|active| &active.lease)
+            .chain(self.list_precomputations().rev())
     }
 
     pub fn count_triage_leases(&self) -> usize {

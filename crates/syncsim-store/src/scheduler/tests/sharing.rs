@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use syncsim_core::id::Seed;
-use syncsim_farm::id::SeedRange;
-use syncsim_farm::message::{Timing, WorkerState};
+use syncsim_farm::id::{CampaignId, Digest, SeedRange};
+use syncsim_farm::message::{BuildKey, CampaignSpec, Timing, WorkerState};
 
 use super::fixture::{Fixture, MANY_SEEDS, create_worker};
 use crate::scheduler::SchedulerEvent;
@@ -98,4 +98,40 @@ fn consecutive_tasks_of_a_queue_keep_their_slot_until_the_client_pauses() {
     }
     fixture.advance_time(Duration::from_millis(50));
     assert_eq!(fixture.take_leases(worker)[0].campaign, long);
+}
+
+#[test]
+fn any_waiting_task_replaces_a_speculative_one_that_has_run_for_a_second() {
+    let add_tasks: [fn(&mut Fixture, CampaignId); 3] = [
+        |fixture, _| _ = fixture.add_campaign("other", "other build", MANY_SEEDS),
+        |fixture, campaign| fixture.add_failure(campaign, 0, "kind"),
+        |fixture, campaign| {
+            let queue = fixture.add_queue(campaign);
+            fixture.add_queue_task(queue, 0);
+        },
+    ];
+    for add_task in add_tasks {
+        let mut fixture = Fixture::new();
+        let campaign = fixture.add_seeds(1);
+        let mut workers = [1, 2].map(create_worker);
+        fixture.run_round(&mut workers);
+        let mut definition = fixture.definitions[&campaign].clone();
+        definition.spec = CampaignSpec::for_queue(BuildKey::from(&definition.spec));
+        let queue = CampaignId::from_speculative_queue_digest(Digest([1; 32]));
+        fixture.apply_event(SchedulerEvent::CampaignAdded {
+            campaign: queue,
+            definition: definition.into(),
+        });
+        fixture.add_queue_task(queue, 0);
+        let worker = &mut workers[0];
+        assert_eq!(fixture.take_leases(worker)[0].campaign, queue);
+        add_task(&mut fixture, campaign);
+        fixture.advance_time(Duration::from_millis(500));
+        assert_eq!(fixture.take_leases(worker), []);
+        fixture.advance_time(Duration::from_millis(500));
+        fixture.take_leases(worker);
+        let leases = worker.leases.iter();
+        let is_speculative = Vec::from_iter(leases.map(|held| held.lease.campaign == queue));
+        assert_eq!(is_speculative, [false]);
+    }
 }
