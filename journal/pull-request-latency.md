@@ -51,7 +51,7 @@ But a sixth of a burst belongs to the busiest team, which had 40 slots. Its 8,00
 team: 161 to 259 s in the nine bursts in which it had under 4,800 core-seconds, and 315 to 369 s in the three in which it had over 7,000.
 
 A token bucket now keeps the mean of a team's borrowed leases at the same limit, and lets it expedite on a sixteenth of the fleet for two minutes. A new leader starts with full buckets, which gives a team at
-most one more burst for each election. With up to eight teams half a share is already that much, and nothing changes. The table has the bursts of the random seeds 4 to 11, with each row's changes from the one that it names.
+most one more burst for each election. If all teams have endless short campaigns, their nights get no lease until the buckets are empty, which takes 10 minutes (calculated). With up to eight teams half a share is already that much, and nothing changes. The table has the bursts of the random seeds 4 to 11, with each row's changes from the one that it names.
 
 | Row | Rule | Complete: p95; the slowest | The latest first result | Builds prepared |
 | --- | --- | --- | --- | --- |
