@@ -29,3 +29,20 @@ That is a real loss, and the reason for which that design does not declare `rest
 
 The reference engine with `clones=true` passed 20,000 `quick` seeds, each executed twice, with 10,049 clones; and 500 of `wide` and 1,000 of `release`, each executed once, with 424 and 1,729. All began at seed 100,000.
 `clone_ignores_source` failed 13 of the `quick` seeds 5,000 to 5,299. The 5 that were shrunk form one problem, whose smallest plan has 3 steps.
+
+The same engine passed 50 `bulk` seeds from 9,100,000, each executed twice, with 2.5 million edits. With `subscriptions` and `bandwidth` as well, it passed 20,000 `quick`, 1,000 `release` and
+50 `bulk` seeds from 9,300,000, each executed once. `clone_ignores_source` failed 111 of 1,500 `quick` seeds from 9,200,000, and the 10 that were shrunk have 3 or 4 steps.
+
+## Cost for engines that declare nothing new
+
+The reference engine's source of 2cd748d4 was built for release against the simulator of that commit and of 9b9aba30, which has every new fault, bulk steps and rich text. Cachegrind counted
+the instructions that generate and execute the seeds from 9,400,000 in one process, so the runner and containment are not included.
+
+| Billions of instructions | 2cd748d4 | 9b9aba30 | Change |
+| --- | --- | --- | --- |
+| 500 `quick` seeds | 6.938 | 7.062 | +1.8% |
+| Of those, the generator | 0.257 | 0.286 | +11% |
+| 30 `release` seeds | 18.524 | 18.527 | +0.02% |
+
+All 530 trace hashes are equal, and so are the plans of 2,000 `quick`, 200 `wide` and 100 `release` seeds. At first 86% of the plans differed: that source declares `FaultKind::KNOWN`, and so every new
+fault. For the measurement it lists the kinds of 2cd748d4.

@@ -56,6 +56,7 @@ Each row is one campaign of the debug programs, with one execution of each seed.
 | `partial_replication`, notes | 20,000 `quick` and 1,000 `release`, from 8000000 | 0 |
 | `shape_refetch` | 4,000 `quick` for each model, and 500 `wide` of rows | 0 |
 | The reference engine with `subscriptions=true` | 30,000 `quick` and 400 `release`, from 7000000 | 0 |
+| The same with `bandwidth` and `clones` | 20,000 `quick`, 1,000 `release` and 50 `bulk`, from 9300000, on release programs | 0 |
 | The 28 earlier designs with `filters_reads=true` | 2,000 `quick` each; 60 for the two that poll fast | 0 |
 
 | Reference bug, from seed 6000000 | `quick`, of 3,000 | `release`, of 100 | Steps of 38 shrunk plans: median, maximum |
