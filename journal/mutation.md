@@ -97,3 +97,25 @@ failing plan was constructed for a gap.
 - Seven show a weak aim. The chain `handover` closes a tab after an offline edit, and the reference engine reads the shared outbox at each
   reconnect. A variant that stays online and loses the push would need the notification. Neither it nor the round of edits is built.
 - Texts of more than 32 blocks and notes with more than 32 tags looked out of reach after 10 `release` seeds. Seed 12 has both.
+
+## Optional faults
+
+The reference engine declares `subscription`, `bandwidth_limit` and `device_clone` only on request, so no seed reached its code for them, and `client/query_filter.rs` was excluded. Declaring them in
+every stage would give each seed another plan, and the results could no longer be compared with earlier ones. So the survivors of `quick` run its seeds again with those options.
+
+| At 9b9aba30 | Mutants |
+| --- | --- |
+| Survive 1,000 `quick` and 10 `release` seeds, and were not listed | 62 |
+| In functions that only injected bugs call, which are now excluded | 17 |
+| In the code for slow links, or an assignment for an injected bug | 21: the new stage catches 10 |
+| In older code | 24: the new stage catches 3, and 300 `release` seeds 6 more |
+| Of `client/query_filter.rs` | 20: the new stage catches 15, and the others change only an injected bug or a fast path |
+
+The new stage also caught four mutants that were listed as equivalent. Three stop or time out every heartbeat, which only a slow link turns into a defect. The fourth divides by zero, so its label was wrong.
+
+The 15 older survivors looked like a loss of power. But the tool of 2cd748d4 gives these 24 the same results without the new stage: the same 15 survive, and `release` catches the other 9.
+The list was older than the [bound on repeated pushes](bug-oracles-reference-busy-poll.md). 11 of them are in that code, and it probably also ends the loop that had exposed the other 4.
+
+The 14 leaks of a poll's stream still survive, although the rounds of edits now exist. A process polls only after a fault point has fired in it; that this is the cause was read, not traced.
+
+The table combines three runs, so a mutant that 10 `release` seeds catch did not run the new stage. The first took 49 CPU minutes, with its builds.

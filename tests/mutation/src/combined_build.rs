@@ -25,9 +25,10 @@ fn get_mutant_index() -> usize {
     MUTANT_INDEX.load(std::sync::atomic::Ordering::Relaxed)
 }
 fn select_mutant(options: &syncsim::EngineOptions) -> syncsim::EngineOptions {
-    let index = options.get("mutant").map_or(usize::MAX, |index| index.parse().unwrap());
+    let mut options = options.clone();
+    let index = options.remove("mutant").map_or(usize::MAX, |index| index.parse().unwrap());
     MUTANT_INDEX.store(index, std::sync::atomic::Ordering::Relaxed);
-    Default::default()
+    options
 }
 "#;
 const CONFIGURE_SIGNATURE: &str = "fn configure(options: &EngineOptions) -> EngineResult<Self> {";

@@ -23,6 +23,14 @@ impl Engine {
     pub fn supports_release_preset(self) -> bool {
         self != Self::Typescript
     }
+
+    /// Returns the engine options that declare further faults if they are `true`.
+    pub fn list_fault_options(self) -> &'static [&'static str] {
+        match self {
+            Self::Reference => &["bandwidth", "clones", "subscriptions"],
+            Self::Rust | Self::Typescript => &[],
+        }
+    }
 }
 
 impl fmt::Display for Engine {

@@ -9,15 +9,42 @@ use syncsim_runner::{Attempt, ExecutionLimits};
 
 use crate::record::Detection;
 
+/// The name of the preset `quick` when the engine declares its optional faults.
+pub const OPTIONAL_FAULTS_PRESET: &str = "quick with optional faults";
+
 pub struct Preset {
     name: &'static str,
     scenario: Scenario,
+    /// The engine options that are set to `true`.
+    enabled_options: &'static [&'static str],
 }
 
 impl Preset {
     pub fn load(name: &'static str) -> Result<Self> {
         let scenario = Scenario::get_preset(name).with_context(|| format!("no preset {name}"))?;
-        Ok(Self { name, scenario })
+        Ok(Self {
+            name,
+            scenario,
+            enabled_options: &[],
+        })
+    }
+
+    pub fn load_with_optional_faults(fault_options: &'static [&'static str]) -> Result<Self> {
+        Ok(Self {
+            name: OPTIONAL_FAULTS_PRESET,
+            enabled_options: fault_options,
+            ..Self::load("quick")?
+        })
+    }
+
+    fn start_executor(&self, build: &Build) -> Result<Executor, ExecutorError> {
+        let mut options = build.get_options().clone();
+        for &name in self.enabled_options {
+            options.insert(name.into(), "true".into());
+        }
+        let mut executor = Executor::start(&build.replace_options(&options)?, None)?;
+        executor.locate_hangs(false);
+        Ok(executor)
     }
 
     /// Returns `None` if `seed` passes.
@@ -48,28 +75,28 @@ impl Preset {
 pub struct Subject<'a> {
     executor: Executor,
     original: &'a Build,
+    preset: &'a Preset,
 }
 
 impl<'a> Subject<'a> {
-    pub fn start(mutant: &Build, original: &'a Build) -> Result<Self> {
-        let executor = start_executor(mutant)?;
-        Ok(Self { executor, original })
+    pub fn start(mutant: &Build, original: &'a Build, preset: &'a Preset) -> Result<Self> {
+        Ok(Self {
+            executor: preset.start_executor(mutant)?,
+            original,
+            preset,
+        })
     }
 
     /// Returns `None` if the mutant passes `seed`, and an error if the original does not either.
-    pub fn test_seed(&mut self, preset: &Preset, seed: u64) -> Result<Option<Detection>> {
+    pub fn test_seed(&mut self, seed: u64) -> Result<Option<Detection>> {
+        let preset = self.preset;
         let detection = preset.execute_seed(&mut self.executor, seed)?;
         if detection.is_some()
-            && let Some(failure) = preset.execute_seed(&mut start_executor(self.original)?, seed)?
+            && let Some(failure) =
+                preset.execute_seed(&mut preset.start_executor(self.original)?, seed)?
         {
             bail!("the unmodified engine does not pass: {failure:?}");
         }
         Ok(detection)
     }
-}
-
-fn start_executor(build: &Build) -> Result<Executor, ExecutorError> {
-    let mut executor = Executor::start(build, None)?;
-    executor.locate_hangs(false);
-    Ok(executor)
 }

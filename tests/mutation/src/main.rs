@@ -129,7 +129,7 @@ fn run_mutants(arguments: &RunArguments, repository: &Path) -> Result<Vec<Record
         if mutants.is_empty() {
             return Ok(());
         }
-        schedule::test_mutants(&project, &mutants, &settings, &report)
+        schedule::test_mutants(engine, &project, &mutants, &settings, &report)
     })?;
     Ok(records.into_inner()?)
 }

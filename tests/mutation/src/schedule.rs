@@ -38,8 +38,9 @@ struct Candidate<'a> {
     detection: Mutex<Option<Detection>>,
 }
 
-/// Tests `mutants`, which must be those of the engine in `project`.
+/// Tests `mutants`, which must be those of `engine`, whose source is in `project`.
 pub fn test_mutants(
+    engine: Engine,
     project: &Project,
     mutants: &[Mutant],
     settings: &Settings,
@@ -55,13 +56,15 @@ pub fn test_mutants(
         thread_count: settings.thread_count,
     };
     let release = Preset::load("release")?;
+    let fault_options = engine.list_fault_options();
+    let optional_faults = Preset::load_with_optional_faults(fault_options)?;
     let candidates =
         create_stage(&quick, 0, initial_count).build_mutants(project, mutants, report)?;
     create_stage(&quick, initial_count, settings.quick_seed_count).share_seeds(&candidates)?;
-    if mutants
-        .iter()
-        .all(|mutant| mutant.engine.supports_release_preset())
-    {
+    if !fault_options.is_empty() {
+        create_stage(&optional_faults, 0, settings.quick_seed_count).share_seeds(&candidates)?;
+    }
+    if engine.supports_release_preset() {
         create_stage(&release, 0, settings.release_seed_count).share_seeds(&candidates)?;
     }
     for candidate in candidates {
@@ -149,12 +152,12 @@ impl Stage<'_> {
         if lock_detection().is_some() || next_seed.load(Relaxed) >= self.seeds.end {
             return Ok(());
         }
-        let mut subject = Subject::start(&candidate.build, self.original)?;
+        let mut subject = Subject::start(&candidate.build, self.original, self.preset)?;
         while lock_detection().is_none()
             && let seed = next_seed.fetch_add(1, Relaxed)
             && seed < self.seeds.end
         {
-            let result = subject.test_seed(self.preset, seed);
+            let result = subject.test_seed(seed);
             let found = result.with_context(|| candidate.mutant.key.clone())?;
             let mut detection = lock_detection();
             let detections = detection.take().into_iter().chain(found);

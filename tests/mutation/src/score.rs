@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use crate::classification::{Class, Classification};
 use crate::engine::Engine;
+use crate::execution::OPTIONAL_FAULTS_PRESET;
 use crate::record::{Record, Status};
 
 pub const TABLE_HEADER: &str = "\
@@ -60,7 +61,7 @@ impl Score {
             "| {engine} | {} | {} | {} | {} | {} | {} | {:.1}% |",
             self.mutant_count,
             self.unviable_count,
-            get_count("quick"),
+            get_count("quick") + get_count(OPTIONAL_FAULTS_PRESET),
             get_count("release"),
             self.equivalent_count,
             self.gap_count,

@@ -15,11 +15,10 @@ use crate::mutant::{Mutant, Position, create_mutants};
 use crate::process::run_command;
 
 /// Prefixes of the paths that hold injected defects, the contract or the entry point.
-const EXCLUDED_PATHS: [&str; 7] = [
+const EXCLUDED_PATHS: [&str; 6] = [
     "defects/",
     "client/injection.rs",
     "client/missing_notes.rs",
-    "client/query_filter.rs",
     "client/tombstone_cache.rs",
     "engine.rs",
     "main.rs",

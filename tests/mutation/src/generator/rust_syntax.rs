@@ -12,13 +12,19 @@ use crate::mutant::Mutation;
 /// Calls that report to the simulator or inject a leak.
 const EXCLUDED_METHODS: [&str; 3] = ["log", "assert_sometimes", "leak_into_commit"];
 /// Only injected bugs or the contract call these.
-const EXCLUDED_FUNCTIONS: [&str; 6] = [
+const EXCLUDED_FUNCTIONS: [&str; 12] = [
+    "begin_catch_up",
+    "delete_repeated_creation",
+    "drop_unmatched_operations",
     "get_name",
     "get_timestamp",
+    "has_own_author",
     "has_pending_pages",
     "is_unconfirmed",
     "list_previous_versions",
     "list_services",
+    "omit_removals",
+    "read_matching_notes",
 ];
 
 pub struct Syntax<'a> {
