@@ -71,10 +71,11 @@ fn replay_plans(arguments: &ReplayArguments, rule: StatusRule) -> CliResult<Exit
     }
     let mut subject = SubjectLoader::load_subject(&arguments.plan, arguments.variant.original)?;
     subject.apply_plan_changes(&arguments.variant)?;
-    subject.select_failing_variant()?;
+    // The index is from `trace` or `inspect`, which execute no variant.
     if let Some(event_index) = arguments.debug_event {
         return debug_event(&subject, event_index, watchdog);
     }
+    subject.select_failing_variant()?;
     let replay = Replay::execute(&subject, true)?;
     print_result(arguments.json, &ReplayJson::from(&replay), || {
         format_replay(&replay)

@@ -304,6 +304,28 @@ fn committed_file_fails_until_the_fix_although_its_plan_passes() {
     workspace.run_command(replay, 0);
 }
 
+#[cfg(target_os = "linux")]
+#[test]
+fn debugger_gets_the_traced_plan_and_not_its_failing_variant() {
+    let workspace = Workspace::new();
+    write_periodic_defect(&workspace, &[0, 1, 2]);
+    workspace.run_command(&format!("{RUN} --output-directory out"), 1);
+    let plan = "out/failures/0.json --engine engine";
+    let has_failing_variant = |phase: u64| {
+        write_periodic_defect(&workspace, &[phase]);
+        workspace.run_json_command(&format!("replay {plan}"), 1)["plan"] == "variant"
+    };
+    assert!((0..2).any(has_failing_variant));
+    // No event has this index, so the execution ends without waiting for a debugger.
+    let output = workspace.run_command(&format!("replay {plan} --debug-event 1000000"), 0);
+    let runner_path = std::path::PathBuf::from(&shlex::split(&output.stdout).unwrap()[2]);
+    std::fs::remove_dir_all(runner_path.parent().unwrap()).unwrap();
+    let trace = workspace.run_command(&format!("trace {plan}"), 0).stdout;
+    let (_, result) = trace.rsplit_once("trace hash ").unwrap();
+    let trace_hash = result.split_whitespace().next().unwrap();
+    assert_contains(&output.stderr, &format!("trace hash {trace_hash}, Pass"));
+}
+
 #[cfg(all(target_os = "linux", target_arch = "x86_64"))]
 #[test]
 fn panic_has_one_kind_and_problem_in_checkouts_of_any_name() {

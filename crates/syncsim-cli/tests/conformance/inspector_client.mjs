@@ -2,6 +2,7 @@
 // Attaches as an editor does, and breaks at the line of FILE that contains TEXT. It prints the original line there,
 // the value of EXPRESSION, and the original line after one step. It then lets the execution run to its end.
 
+import assert from "node:assert/strict";
 import { once } from "node:events";
 import { SourceMap } from "node:module";
 import { setTimeout } from "node:timers/promises";
@@ -46,6 +47,8 @@ await sendCommand("Debugger.enable");
 await runUntilPause("Runtime.runIfWaitingForDebugger");
 
 const script = scripts.find((script) => script.url === "engine.js");
+// Chrome DevTools hides the scripts of other contexts, as those of browser extensions.
+assert.equal(script.executionContextAuxData.isDefault, true);
 const payload = JSON.parse(
   Buffer.from(script.sourceMapURL.split(",")[1], "base64"),
 );

@@ -140,6 +140,20 @@ export function listBundles(): Bundle[] {
   return [...getBundlesByFileName().values()];
 }
 
+/**
+ * V8 reports a script to a new debugger with the context that has run it last, and Chrome DevTools hides the scripts
+ * of all but the main context, as those of browser extensions. Running a bundle only creates its function.
+ */
+export function bindBundlesToMainContext(): void {
+  for (const bundle of listBundles()) {
+    try {
+      bundle.getScript().runInThisContext();
+    } catch {
+      // The node that evaluates this bundle gets the same `SyntaxError`.
+    }
+  }
+}
+
 /** Returns the bundle whose file is `fileName`, if the build has it. */
 export function findBundle(fileName: unknown): Bundle | undefined {
   return getBundlesByFileName().get(fileName);

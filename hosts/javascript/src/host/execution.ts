@@ -1,6 +1,7 @@
 /** The nodes of one execution. */
 
 import type { NodeId } from "../node.js";
+import { bindBundlesToMainContext } from "./bundle.js";
 import { takeCoverage } from "./coverage.js";
 import { Definition } from "./definition.js";
 import { createFinishedHandler, type Handler } from "./handler.js";
@@ -31,6 +32,7 @@ export class Execution {
       return createFinishedHandler({ id: request.id, result: changeHostObjects(openInspector) });
     }
     if (request.type === "wait_for_debugger") {
+      changeHostObjects(bindBundlesToMainContext);
       changeHostObjects(waitForDebugger);
       return createFinishedHandler({ id: request.id });
     }
