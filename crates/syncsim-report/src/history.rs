@@ -90,6 +90,8 @@ pub struct ProblemHistory {
     pub seed_count: u64,
     /// `failure_count` divided by `seed_count`.
     pub rate: f64,
+    /// Whether those seeds have unclassified failures, which may be its own.
+    pub is_rate_lower_bound: bool,
     /// The oldest first. It is never empty.
     pub occurrences: Vec<Occurrence>,
 }
@@ -153,6 +155,11 @@ impl History {
         warnings.into_iter().flatten().collect()
     }
 
+    pub fn format_occurrence_rate(&self, occurrence: &Occurrence) -> String {
+        let is_lower_bound = self.get_campaign(occurrence).unclassified_count > 0;
+        format_bounded_rate(occurrence.rate, is_lower_bound)
+    }
+
     pub fn get_campaign(&self, occurrence: &Occurrence) -> &HistoryCampaign {
         &self.campaigns[occurrence.campaign_index]
     }
@@ -195,6 +202,10 @@ impl ProblemHistory {
 
     pub fn get_last_occurrence(&self) -> &Occurrence {
         self.occurrences.last().expect("a problem has occurred")
+    }
+
+    pub fn format_rate(&self) -> String {
+        format_bounded_rate(self.rate, self.is_rate_lower_bound)
     }
 
     pub fn describe_campaign_count(&self) -> String {
@@ -254,6 +265,15 @@ pub fn format_rate(rate: f64) -> String {
         ..0.01 => format!("1 in {}", format_count(rate.recip().round() as u64)),
         _ => format!("{:.1}%", rate * 100.0),
     }
+}
+
+fn format_bounded_rate(rate: f64, is_lower_bound: bool) -> String {
+    let prefix = if is_lower_bound && rate > 0.0 {
+        "≥ "
+    } else {
+        ""
+    };
+    format!("{prefix}{}", format_rate(rate))
 }
 
 /// Returns the date of a time of the form `2025-01-31T23:59:00Z`.

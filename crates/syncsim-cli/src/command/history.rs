@@ -7,7 +7,7 @@ use syncsim_farm::client::FarmClient;
 use syncsim_farm::message::{HistoryEntry, ProblemId};
 use syncsim_history::create_history;
 use syncsim_report::history::{
-    History, HistoryCampaign, Occurrence, ProblemHistory, ProblemState, format_rate, get_date,
+    History, HistoryCampaign, Occurrence, ProblemHistory, ProblemState, get_date,
 };
 use syncsim_report::html::write_html_history;
 use syncsim_report::text::{escape_control_characters, format_quantity};
@@ -156,7 +156,7 @@ fn format_problems(history: &History) -> Vec<String> {
             get_date(&problem.first_seen_at),
             get_date(&problem.last_seen_at),
             &problem.occurrences.len().to_string(),
-            &format_rate(problem.rate),
+            &problem.format_rate(),
             problem.get_last_occurrence().get_status_name(),
             &escape_control_characters(&problem.title),
         ])
@@ -169,8 +169,16 @@ fn format_problems(history: &History) -> Vec<String> {
 }
 
 fn format_problem(history: &History, problem: &ProblemHistory) -> Vec<String> {
-    let format_row = |[id, time, status, counts, rate, labels]: [&str; 6]| {
-        let row = format!("{id:>14}  {time:<20}  {status:<10}  {counts:>22}  {rate:>14}  {labels}");
+    let campaigns = problem
+        .occurrences
+        .iter()
+        .map(|it| history.get_campaign(it));
+    let result_widths = campaigns.map(|campaign| campaign.describe_result().len());
+    let result_width = result_widths.max().unwrap_or_default();
+    let format_row = |[id, time, status, counts, rate, result, labels]: [&str; 7]| {
+        let row = format!(
+            "{id:>14}  {time:<20}  {status:<10}  {counts:>22}  {rate:>14}  {result:<result_width$}  {labels}"
+        );
         row.trim_end().to_owned()
     };
     let format_occurrence = |occurrence: &Occurrence| {
@@ -180,7 +188,8 @@ fn format_problem(history: &History, problem: &ProblemHistory) -> Vec<String> {
             &campaign.submitted_at,
             occurrence.get_status_name(),
             &occurrence.describe_counts(),
-            &format_rate(occurrence.rate),
+            &history.format_occurrence_rate(occurrence),
+            &campaign.describe_result(),
             &escape_control_characters(&campaign.format_labels()),
         ])
     };
@@ -195,6 +204,7 @@ fn format_problem(history: &History, problem: &ProblemHistory) -> Vec<String> {
             "STATUS",
             "FAILURES",
             "RATE",
+            "RESULT",
             "LABELS",
         ]),
     ];

@@ -9,7 +9,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, SystemTime};
 
 use syncsim_farm::id::CampaignId;
-use syncsim_farm::message::{CampaignOverview, HistoryEntry, Labels, ProblemId, ProblemStatus};
+use syncsim_farm::message::{
+    CampaignOverview, CampaignSummary, HistoryEntry, Labels, ProblemId, ProblemStatus,
+};
 use syncsim_gate::FailureStatus;
 use syncsim_report::history::{
     HISTORY_VERSION, History, HistoryCampaign, Occurrence, ProblemHistory, SummaryState,
@@ -37,7 +39,8 @@ pub fn create_history(
     let describe_problem = |(id, (title, occurrences)): (ProblemId, (&str, Vec<Occurrence>))| {
         let (state, evidence) = decide_state(entries, id, &occurrences);
         let failure_count = occurrences.iter().map(|it| it.failure_count).sum();
-        let seed_count = count_exposed_seeds(entries, &occurrences);
+        let summaries = list_exposed_summaries(entries, &occurrences);
+        let seed_count = summaries.iter().copied().map(count_decided_seeds).sum();
         let [first, last] =
             [0, occurrences.len() - 1].map(|index| &campaigns[occurrences[index].campaign_index]);
         ProblemHistory {
@@ -52,6 +55,7 @@ pub fn create_history(
             failure_count,
             seed_count,
             rate: compute_rate(failure_count, seed_count),
+            is_rate_lower_bound: summaries.iter().any(|it| it.unclassified_count > 0),
             occurrences,
         }
     };
@@ -131,13 +135,17 @@ fn list_occurrences(entries: &[HistoryEntry]) -> BTreeMap<ProblemId, (&str, Vec<
 }
 
 /// Campaigns without an occurrence count too, or a rare problem would seem to fail one seed of each campaign.
-fn count_exposed_seeds(entries: &[HistoryEntry], occurrences: &[Occurrence]) -> u64 {
+fn list_exposed_summaries<'a>(
+    entries: &'a [HistoryEntry],
+    occurrences: &[Occurrence],
+) -> Vec<&'a CampaignSummary> {
     let summaries = occurrences.iter().map(|it| get_summary(entries, it));
     let workloads = BTreeSet::from_iter(summaries.map(|summary| summary.workload));
     let indexes = occurrences[0].campaign_index..=occurrences[occurrences.len() - 1].campaign_index;
     let summaries = entries[indexes].iter().filter_map(|it| it.summary.as_ref());
-    let comparable = summaries.filter(|summary| workloads.contains(&summary.workload));
-    comparable.map(count_decided_seeds).sum()
+    summaries
+        .filter(|summary| workloads.contains(&summary.workload))
+        .collect()
 }
 
 fn convert_status(status: ProblemStatus) -> FailureStatus {

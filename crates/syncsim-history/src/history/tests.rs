@@ -258,3 +258,17 @@ fn rate_counts_the_comparable_campaigns_from_the_first_occurrence_to_the_last() 
         ["1970-01-02T00:00:00Z", "1970-01-05T00:00:00Z"]
     );
 }
+
+#[test]
+fn rate_is_a_lower_bound_if_its_seeds_have_unclassified_failures() {
+    let [red, green] = [RED, GREEN].map(|it| it.with_change(|it| it.unclassified_count = 300));
+    assert_eq!(follow_problem(&[red]).format_rate(), "≥ 5.0%");
+    assert_eq!(follow_problem(&[RED, green, RED]).format_rate(), "≥ 3.3%");
+    assert_eq!(follow_problem(&[green, RED, green]).format_rate(), "5.0%");
+
+    let entries = [RED.to_entry(0), red.to_entry(1)];
+    let history = create_history(&entries, Labels::default(), None, false);
+    let occurrences = history.problems[0].occurrences.iter();
+    let rates = Vec::from_iter(occurrences.map(|it| history.format_occurrence_rate(it)));
+    assert_eq!(rates, ["5.0%", "≥ 5.0%"]);
+}
