@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use serde_json::json;
-use syncsim_farm::client::{ClientError, FarmClient};
+use syncsim_farm::client::FarmClient;
 use syncsim_farm::id::generate_random_u64;
 use syncsim_farm::message::{CampaignOverview, CampaignState, CampaignStatus};
 use syncsim_gate::GateTally;
@@ -227,9 +227,11 @@ async fn select_campaigns(arguments: &ListArguments) -> CliResult<Vec<CampaignOv
 async fn list_campaigns(arguments: &ListArguments) -> CliResult<ExitStatus> {
     let campaigns = select_campaigns(arguments).await?;
     let values: Vec<OverviewJson<'_>> = campaigns.iter().map(Into::into).collect();
+    let state_widths = campaigns.iter().map(|it| get_state_name(it).len());
+    let state_width = state_widths.fold("STATE".len(), usize::max);
     let format_row = |[id, state, time, seeds, passed, failed, errors, name]: [&str; 8]| {
         format!(
-            "{id:>6}  {state:<8}  {time:<20}  {seeds:>10}  {passed:>10}  {failed:>9}  {errors:>14}  {name}"
+            "{id:>14}  {state:<state_width$}  {time:<20}  {seeds:>10}  {passed:>10}  {failed:>9}  {errors:>14}  {name}"
         )
     };
     print_result(arguments.client.json, &values, || {
@@ -283,11 +285,8 @@ async fn export_results(arguments: &ExportArguments) -> CliResult<ExitStatus> {
     let FarmConnection { client, config, .. } = connect(&target.client)?;
     let client = client.with_deadline(deadline);
     let watchdog = Watchdog::start(None, Duration::ZERO, "nothing was exported")?;
+    client.postpone_expiry(target.campaign).await?;
     let mut status = client.get_campaign(target.campaign).await?;
-    status
-        .overview
-        .require_results()
-        .map_err(ClientError::from)?;
     let input = CampaignInput::download(&client, status.spec.clone()).await?;
     let accepted_build = download_accepted_build(&arguments.gate, Some(&client)).await?;
     let gate = Gate::load(&arguments.gate, &input, None, accepted_build)?;
@@ -302,6 +301,8 @@ async fn export_results(arguments: &ExportArguments) -> CliResult<ExitStatus> {
     if let Some(gate) = find_submitted_gate(&status).filter(|_| arguments.overwrite) {
         check_submitted_baseline(&gate.spec, path, &record)?;
     }
+    // Building the gate may have taken so long that `--overwrite` would now delete the campaign's only copy.
+    client.postpone_expiry(target.campaign).await?;
     let directory = OutputDirectory::claim(path, record, arguments.overwrite)?;
     directory.prepare_inputs(&input.build, &input.scenario)()?;
     let gate_location = match &gate {

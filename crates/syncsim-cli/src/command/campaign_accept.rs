@@ -49,6 +49,7 @@ pub async fn accept_campaign(arguments: &AcceptArguments) -> CliResult<ExitStatu
     let campaign = arguments.target.campaign;
     let options = &arguments.target.client;
     let client = FarmConnection::open(&options.farm, options.retry_timeout)?.client;
+    client.postpone_expiry(campaign).await?;
     let (summary, has_client_gate) = load_current_summary(&client, campaign).await?;
     summary
         .check_acceptance(campaign, arguments.force)

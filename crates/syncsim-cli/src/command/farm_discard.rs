@@ -27,6 +27,7 @@ pub async fn discard_results(directory: &Path, machine: &str) -> CliResult<()> {
     }
     print_line(
         "Seeds without a verdict now run on other machines. `syncsim campaign wait` and \
-         `syncsim campaign export` give the new results.",
+         `syncsim campaign export` give the new results. Expired campaigns are not counted above: `syncsim campaign list` \
+         shows those with its results as `expired and revised`.",
     )
 }

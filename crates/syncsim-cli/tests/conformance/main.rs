@@ -31,6 +31,7 @@ mod process_tree;
 mod profile;
 mod project;
 mod react_native;
+mod retention;
 mod rich_text;
 mod schemas;
 mod stdio_calls;

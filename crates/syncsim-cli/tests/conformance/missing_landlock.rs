@@ -1,20 +1,11 @@
 //! Farms on a host without Landlock, such as gVisor.
 
 use crate::container_filter::deny_calls;
-use crate::workspace::{RUN, Workspace, assert_contains, wait_until};
+use crate::workspace::{FarmGuard, RUN, Workspace, assert_contains, wait_until};
 
 const WARNING: &str = "native engines are not confined";
 const FARM_RUN: &str = "run --scenario small.toml --seed-count 2 --overwrite \
     --output-directory out --farm farm/clients/red/client.toml";
-
-/// Stops the farm in the directory `farm`, also if the test panics.
-struct FarmGuard<'a>(&'a Workspace);
-
-impl Drop for FarmGuard<'_> {
-    fn drop(&mut self) {
-        _ = self.0.create_command("farm down farm").output();
-    }
-}
 
 /// Calls `test` on a thread whose processes have no Landlock.
 fn run_without_landlock(test: fn(&Workspace)) {

@@ -3,18 +3,10 @@
 use rustix::process::Signal;
 use serde_json::json;
 
+pub use crate::workspace::FarmGuard;
 use crate::workspace::{FAILING_RUN, Workspace, assert_contains, send_signal, wait_until};
 
 const SPEC: &str = "--scenario small.toml --seed-count 6 --engine-option bug=duplicate_applied";
-
-/// Stops the farm in the directory `farm`, also if the test panics.
-pub struct FarmGuard<'a>(pub &'a Workspace);
-
-impl Drop for FarmGuard<'_> {
-    fn drop(&mut self) {
-        _ = self.0.create_command("farm down farm").output();
-    }
-}
 
 #[test]
 fn campaign_survives_a_restart_of_the_farm_and_exports_like_a_run() {

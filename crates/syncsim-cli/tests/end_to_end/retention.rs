@@ -76,7 +76,7 @@ fn every_command_says_that_a_campaign_has_expired_and_then_that_it_is_revised() 
     assert_eq!(history["campaigns"][0]["expired"], true);
     let problem = history["problems"][0]["id"].as_str().unwrap();
     let save = format!("{history_command} --problem {problem} --save-example example.json");
-    workspace.run_command(&save, 0);
+    assert_contains(&workspace.run_command(&save, 0).stdout, ", expired");
     workspace.run_command("replay example.json", 1);
     assert_contains(&workspace.run_command(&run, 1).stderr, "has expired");
     assert_eq!(workspace.read_json("out/summary.json"), summary);
@@ -86,6 +86,9 @@ fn every_command_says_that_a_campaign_has_expired_and_then_that_it_is_revised() 
     workspace.run_command(&format!("farm discard-results farm --machine {machine}"), 0);
     let output = workspace.run_command(&format!("campaign status {campaign} --farm farm"), 4);
     assert_contains(&output.stdout, "expired and revised");
+    let list = workspace.run_command("campaign list --farm farm", 0).stdout;
+    let [header, row] = [list.lines().next(), list.lines().last()].map(Option::unwrap);
+    assert_eq!(header.find("NAME"), row.find("reference"));
     assert_contains(&workspace.run_command(&run, 4).stderr, "was revised");
     std::fs::remove_file(workspace.get_path("out/summary.json")).unwrap();
     assert_contains(&workspace.run_command(&run, 2).stderr, "has expired");

@@ -243,3 +243,12 @@ pub fn parse_json_lines(text: &str) -> Vec<Value> {
 pub fn assert_contains(text: &str, expected: &str) {
     assert!(text.contains(expected), "{expected:?} is not in:\n{text}");
 }
+
+/// Stops the farm in the directory `farm`, also if the test panics.
+pub struct FarmGuard<'a>(pub &'a Workspace);
+
+impl Drop for FarmGuard<'_> {
+    fn drop(&mut self) {
+        _ = self.0.create_command("farm down farm").output();
+    }
+}

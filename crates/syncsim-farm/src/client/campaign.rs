@@ -114,6 +114,12 @@ impl FarmClient {
         Ok(campaigns)
     }
 
+    /// Keeps the campaign in full for the `min_idle_time` of the farm's retention policy. Fails if it has expired.
+    pub async fn postpone_expiry(&self, campaign: CampaignId) -> Result<(), ClientError> {
+        // Every read of its results does that, and this page has at most one seed.
+        self.list_verdicts(campaign, Seed(u64::MAX)).await.map(drop)
+    }
+
     pub async fn list_verdicts(
         &self,
         campaign: CampaignId,

@@ -37,9 +37,12 @@ impl RequestContext<'_> {
     ) -> Result<T, FarmError> {
         let team = self.get_team()?;
         let read = self.read(move |rows| Ok(query(rows, rows.get_full_campaign(&team, id)?)?));
-        // Only the campaign's own team may postpone its expiry.
-        read.await
-            .inspect(|_| self.leadership.retention.record_use(id))
+        // Only the campaign's own team may postpone its expiry, so the use follows the read.
+        let value = read.await?;
+        match self.leadership.postpone_expiry(self.node, id).await? {
+            Some(expired) => expired.overview.require_results().map(|()| value),
+            None => Ok(value),
+        }
     }
 
     pub(super) async fn get_campaign(&self, id: CampaignId) -> Result<Response, FarmError> {

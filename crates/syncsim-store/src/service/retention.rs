@@ -64,6 +64,22 @@ impl Leadership {
         }
     }
 
+    /// Keeps the campaign for `min_idle_time`. Returns it if that is too late, because it has just expired.
+    pub(super) async fn postpone_expiry(
+        &self,
+        node: &Node,
+        id: CampaignId,
+    ) -> Result<Option<Campaign>, StoreError> {
+        if node.config.retention.is_none() {
+            return Ok(None);
+        }
+        self.retention.record_use(id);
+        // A removal that has checked the uses before this one holds the lock until it is applied.
+        drop(self.build_retention.removal_lock.read().await);
+        let find_campaign = move |rows: &Rows| rows.find_expired_campaign(id);
+        Ok(node.state.read(find_campaign).await?.1)
+    }
+
     /// Fails unless every node answers with the leader's policy. An unreachable one may be restarting with a
     /// policy that keeps more.
     async fn confirm_policy(&self, node: &Node) -> Result<(), Interruption> {

@@ -25,7 +25,7 @@ use tokio::sync::oneshot;
 use tokio::task::JoinHandle;
 
 /// Only keeps a broken build from hanging.
-const TIMEOUT: Duration = Duration::from_secs(120);
+pub const TIMEOUT: Duration = Duration::from_secs(120);
 
 type RunningNode = (oneshot::Sender<()>, JoinHandle<Result<(), StoreError>>);
 

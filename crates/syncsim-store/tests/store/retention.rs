@@ -1,7 +1,8 @@
 //! What a retention policy removes, what it leaves, and when it must not apply.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
+use futures_util::future::join_all;
 use syncsim_blob::Blob;
 use syncsim_core::id::Seed;
 use syncsim_farm::config::RetentionPolicy;
@@ -11,7 +12,7 @@ use syncsim_farm::message::{CampaignOverview, FarmError};
 use crate::builds::{create_build, has_file};
 use crate::discard::{FAULTY, create_other_pass, save_result};
 use crate::exchange::{create_task_request, send_task_request};
-use crate::farm::{TestFarm, create_pass, create_spec, get_farm_error, wait_until};
+use crate::farm::{TIMEOUT, TestFarm, create_pass, create_spec, get_farm_error, wait_until};
 use crate::history::{create_crash, create_shrunk_failure, save_failures, wait_for_summary};
 
 /// With it, a campaign expires soon after its last use.
@@ -231,4 +232,31 @@ async fn discard_revises_exactly_the_expired_campaigns_of_its_machine() {
         let overview = get_overview(&farm, other).await;
         assert!(overview.is_expired() && !overview.is_revised_after_expiry());
     }
+}
+
+#[tokio::test]
+async fn read_that_coincides_with_an_expiry_fails_or_postpones_it() {
+    let mut farm = TestFarm::start(3);
+    let mut campaigns = Vec::new();
+    for index in 0..100 {
+        let campaign = farm.submit_campaign(&index.to_string(), index, 1).await;
+        farm.save_passes(campaign, index..index + 1).await;
+        wait_for_summary(&farm.client, campaign).await;
+        campaigns.push(campaign);
+    }
+    for id in 1..=3 {
+        restart_with_policy(&mut farm, id, Some(create_policy())).await;
+    }
+    // A pass expires the newest first, so each read follows the expiry that precedes its own campaign's.
+    let race_read = async |(index, pair): (usize, &[CampaignId])| {
+        while !get_overview(&farm, pair[1]).await.is_expired() {}
+        tokio::time::sleep(Duration::from_micros(100) * index as u32).await;
+        let start = Instant::now();
+        if farm.client.list_verdicts(pair[0], Seed(0)).await.is_ok() {
+            wait_for_expiry(&farm, pair[0]).await;
+            assert!(start.elapsed() >= create_policy().min_idle_time);
+        }
+    };
+    let reads = join_all(campaigns.chunks(2).enumerate().map(race_read));
+    tokio::time::timeout(TIMEOUT, reads).await.unwrap();
 }
