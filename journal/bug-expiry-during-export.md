@@ -21,6 +21,10 @@ waits for a removal that is in progress, and then checks the campaign again. So 
 **Tests.** `retention::export_keeps_the_only_copy_*` in the conformance suite, and `retention::read_that_coincides_with_an_expiry_*` of the store.
 Both failed before the fix. The first read has no regular test, because one would depend on real time; with it, the original case exits with 0.
 
+**The simulated client.** The added read shifted the simulation's draws, and seed 11 of the workload with expiry failed with `build not found`. Its log showed an upload to one leader, and a submission that
+reached the next one only after that had expired the build's last campaign. The commands then upload again, as did the simulated submissions with a gate. Those without one now do so too, but only under a
+policy. The simulation therefore does not check that a claim survives an expiry under the same leader; the store's tests check that for a deletion, which uses the same function.
+
 ## The rest of that test
 
 It ran 365 nights on three real store nodes with a shifted date, each on an ext4 image of 700 MB, keeping 7 nights in full and 60 as summaries. Each night also had a pull request

@@ -132,7 +132,15 @@ impl Team {
                 .upload_and_submit_with_gate(&name, &spec, &gate, &builds)
                 .await?
         } else {
-            self.client.submit_campaign(&name, &spec).await?
+            match self.client.submit_campaign(&name, &spec).await {
+                // A new leader knows no claim, and may expire the build's last campaign. The commands upload it again.
+                Err(ClientError::Farm(FarmError::NotFound(_)))
+                    if self.world.get_retention_policy().is_some() =>
+                {
+                    self.client.upload_and_submit(&name, &spec, &blobs).await?
+                }
+                result => result?,
+            }
         };
         self.campaigns.push(status.overview.id);
         Ok(())
