@@ -3,7 +3,7 @@
 import json
 from collections import Counter, defaultdict
 from collections.abc import Iterable
-from itertools import takewhile
+from itertools import dropwhile, takewhile
 
 from .concurrent_model import Edit, count_concurrent_pairs, list_violations
 from .engine.notebook import Notebook
@@ -15,7 +15,7 @@ EXCUSING_EVENTS = {"crashed": {"local", "backend"}, "wiped": {"backend"}, "resto
 
 
 class _Execution:
-    """The edits and the final reads of each notebook."""
+    """The edits of each notebook, and each client's last read after them."""
 
     def __init__(self, events: Iterable[Json]) -> None:
         self.edits: dict[int, list[Edit]] = defaultdict(list)
@@ -40,6 +40,7 @@ class _Execution:
                 edit = Edit(event["id"], (client, self._start_counts[client]), kind, arguments)
                 self.edits[event["notebook"]].append(edit)
                 self._edits_by_id[edit.id] = edit
+                self.states[event["notebook"]].clear()
             case "acknowledged":
                 self._levels[event["edit"]].add(event["level"])
             case fault if fault in EXCUSING_EVENTS:
@@ -70,14 +71,31 @@ def _precedes_recovery(event: Json) -> bool:
     return not (event["event"] == "phase" and event["name"] == "recovery")
 
 
+def _collect_probe_violations(events: list[Json], settled_event_count: int) -> list[str]:
+    """Returns what justifies a failure of `durability` at the end of a probe that made edits.
+
+    They extend the log, so `altered_log` then alters another edit than in the settled state.
+    """
+    later_events = events[settled_event_count:]
+    probe_events = list(dropwhile(lambda event: event["event"] != "edit", later_events))
+    phases = {event["name"] for event in probe_events if event["event"] == "phase"}
+    if not probe_events or phases - {"drain"} or events[-1].get("oracle") != "durability":
+        return []
+    execution = _Execution(events)
+    return [
+        violation
+        for notebook, states in execution.states.items()
+        for state in states.values()
+        for violation in list_violations(execution.edits[notebook], state, is_strict=True)
+    ]
+
+
 def judge_trace(workload: str, seed: int, events: list[Json]) -> Judgment:
     settled_events = list(takewhile(_precedes_recovery, events))
     execution = _Execution(settled_events)
     possible_violations = _collect_violations(execution, is_strict=True)
-    # A probe adds edits, after which `altered_log` alters another edit than in the settled state.
-    has_probe_edit = any(event["event"] == "edit" for event in events[len(settled_events) :])
-    if workload.endswith("altered_log") and has_probe_edit and events[-1]["outcome"] == "fail":
-        possible_violations += _collect_violations(_Execution(events), is_strict=True)
+    if workload.endswith("altered_log"):
+        possible_violations += _collect_probe_violations(events, len(settled_events))
     notebooks = execution.edits.values()
     return Judgment(
         workload=workload,

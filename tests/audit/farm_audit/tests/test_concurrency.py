@@ -74,11 +74,22 @@ class ConcurrencyTest(CheckTestCase):
     def test_failure_after_the_edits_of_a_probe_needs_a_forbidden_state(self) -> None:
         settled = [*CREATION, create_read(0, {}), create_read(1, {})]
         probe = [{"event": "phase", "name": "recovery"}, *TITLE]
-        for fields, is_accepted in (({}, True), ({"title": "b"}, False)):
-            reads = [create_read(0, fields), create_read(1, fields)]
-            trace = [*settled, *probe, *reads, {"event": "result", "outcome": "fail"}]
-            judgment = judge_trace("process_altered_log", 9, trace)
-            self.assertEqual(bool(judgment.possible_violations), is_accepted, fields)
+        forbidden_reads = [create_read(client, {}) for client in (0, 1)]
+        allowed_reads = [create_read(client, {"title": "b"}) for client in (0, 1)]
+        later_phase = {"event": "phase", "name": "fresh_start"}
+        for workload, events, oracle, is_accepted in (
+            ("process_altered_log", forbidden_reads, "durability", True),
+            ("process_altered_log", allowed_reads, "durability", False),
+            ("process_altered_log", allowed_reads[:1], "durability", False),
+            ("process_altered_log", [], "durability", False),
+            ("process_altered_log", forbidden_reads, "engine_error", False),
+            ("process_altered_log", [later_phase, *forbidden_reads], "durability", False),
+            ("process_none", forbidden_reads, "durability", False),
+        ):
+            result = {"event": "result", "outcome": "fail", "oracle": oracle}
+            judgment = judge_trace(workload, 9, [*settled, *probe, *events, result])
+            with self.subTest(workload=workload, events=events, oracle=oracle):
+                self.assertEqual(bool(judgment.possible_violations), is_accepted)
 
     def test_tags(self) -> None:
         self.assert_states(TAG, [{"tags": ["x"]}], [{}, {"tags": ["x", "x"]}, {"tags": ["x", "y"]}])
