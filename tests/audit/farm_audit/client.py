@@ -156,6 +156,9 @@ def _summarize_spec(spec: Json) -> Json:
         "seed_count": spec["seeds"]["count"],
         "execution_count": spec["execution_count"],
         "max_shrink_count": spec["max_shrink_count"],
+        # A released program has neither field.
+        "duration_millis": (spec.get("duration") or {}).get("total_millis"),
+        "labels": spec.get("labels", {}),
     }
 
 
@@ -171,7 +174,10 @@ def _summarize_answer(method: str, answer: Json) -> Json:
     match method:
         case "submit_campaign" | "get_campaign" | "cancel_campaign":
             overview = answer["overview"]
-            return {key: overview[key] for key in ("id", "team", "state", "revision", "counts")}
+            summary = {key: overview[key] for key in ("id", "team", "state", "revision", "counts")}
+            return summary | {"is_expired": overview.get("expired_at_revision") is not None}
+        case "get_problem_example":
+            return hashlib.sha256(json.dumps(answer).encode()).hexdigest()
         case "get_build_chunk":
             return hashlib.sha256(bytes(answer)).hexdigest()
         case "list_campaigns":

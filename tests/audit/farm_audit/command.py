@@ -21,7 +21,7 @@ from .history import History
 from .host_workloads import build_host_engines, create_host_workloads, select_hosts
 from .local_farm import LocalFarm
 from .operations.recording import record_operations
-from .preparation import record_undisturbed_runs
+from .preparation import extend_baselines, record_undisturbed_runs
 from .program import REPOSITORY, AuditError
 from .recording import Recorder
 from .replays import replay_failures
@@ -149,6 +149,7 @@ def record_evidence(arguments: argparse.Namespace, evidence: Evidence) -> None:
                 for name in farm.workers:
                     farm.kill_node(name)
             history = evidence.load_history(arguments.worker_history)
+            extend_baselines(workloads, history, directory)
             for replay in replay_failures(history, farm_directory, directory):
                 evidence.replays.append(replay)
             if history.exchanges:

@@ -35,6 +35,7 @@ class Evidence:
         self.judgments = EventLog(directory / "judgments.jsonl", Judgment)
         self.exports = EventLog(directory / "exports.jsonl", Export)
         self.credential_calls = EventLog(directory / "credential_calls.jsonl", Call)
+        self.expiry_calls = EventLog(directory / "expiry_calls.jsonl", Call)
         self.revocations = EventLog(directory / "revocations.jsonl", Revocation)
         self.restores = EventLog(directory / "restores.jsonl", Restore)
         # Only an audit of the operations has this directory.
@@ -68,6 +69,7 @@ class Evidence:
             judgments=list(self.judgments),
             exports=list(self.exports),
             credential_calls=list(self.credential_calls),
+            expiry_calls=list(self.expiry_calls),
             revocations=list(self.revocations),
             restores=list(self.restores),
         )

@@ -10,6 +10,7 @@ from functools import partial
 
 from .client import Client
 from .disk import Disk
+from .drains import drain_workers
 from .history import EventLog, Fault, Probe, get_time_micros
 from .local_farm import LocalFarm
 from .proxy import Link
@@ -38,6 +39,7 @@ class FaultInjector:
         self._farm = farm
         self._client = client
         self._log = log
+        self._probes = probes
         self._random = random.Random(f"faults {seed}")
         self._stop = stop
         self._max_minority_size = len(farm.stores) // 2
@@ -47,6 +49,10 @@ class FaultInjector:
 
     def run_faults(self) -> None:
         kinds = list(self._list_faults())
+        # The shortest run has a drain too. The workers need a moment to start their first tasks.
+        self._stop.wait(1)
+        self._farm.wait_for_recovery(self._client)
+        self._drain_workers(signals_engines=False)
         while True:
             for kind in self._random.sample(kinds, len(kinds)):
                 if not self.run_fault(kind):
@@ -81,6 +87,8 @@ class FaultInjector:
             "cut_one_link": self._cut_one_link,
             "stale_majority": self._form_stale_majority,
             "kill_workers": partial(self._restart_nodes, workers, Disk.wipe_files),
+            "drain_workers": partial(self._drain_workers, False),
+            "drain_workers_and_engines": partial(self._drain_workers, True),
             "pause_workers": partial(self._pause_nodes, workers),
             "isolate_workers": partial(self._isolate_nodes, workers, True, True),
             "block_worker_replies": partial(self._isolate_nodes, workers, False, True),
@@ -198,6 +206,15 @@ class FaultInjector:
         self._kind = "stale_majority"
         self._hold_fault([replaced_node, *lagging], [replaced_node, *current])
         self._heal_network()
+
+    def _drain_workers(self, signals_engines: bool) -> None:
+        names = self._pick_workers()
+        start = get_time_micros()
+        for probe in drain_workers(self._farm, names, signals_engines):
+            self._probes.append(probe)
+        self._log.append(Fault("drain_workers", names, start, get_time_micros(), [], False))
+        for name in names:
+            self._farm.start_node(name)
 
     def _kill_runners(self) -> None:
         names = self._pick_workers()

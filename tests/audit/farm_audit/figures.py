@@ -6,6 +6,7 @@ from collections import Counter, defaultdict
 from collections.abc import Iterator
 
 from .checks.admission import FLOODING_TEAM
+from .checks.retention import list_expired_campaigns
 from .history import History
 from .resends import find_ambiguous_campaigns
 
@@ -21,6 +22,17 @@ def format_figures(history: History) -> Iterator[str]:
         for call in history.select_answered_calls("get_campaign")
     }
     yield f"verdicts revised to nondeterminism: {sum(revisions.values())}"
+    final_counts = {
+        call.answer["id"]: call.answer["counts"]["seed_count"]
+        for call in history.select_answered_calls("get_campaign")
+    }
+    appended_counts = [
+        final_counts.get(call.answer["id"], 0) - call.arguments["seed_count"]
+        for call in submissions
+        if call.arguments["duration_millis"]
+    ]
+    yield f"seeds appended to {len(appended_counts)} campaigns: {sum(appended_counts)}"
+    yield f"expired campaigns: {len(list_expired_campaigns(history))}"
     yield f"traces: {dict(Counter(trace.verdict for trace in history.traces))}"
     yield from _format_judgments(history)
     if step_counts := sorted(replay.step_count for replay in history.replays if replay.step_count):

@@ -203,7 +203,8 @@ class History:
     `baseline` maps a workload and a seed to the verdict and trace hash of an undisturbed run.
     `exchanges` is None without the workers' history files. `is_local` means that the audit ran
     the farm itself, so that all times come from one clock. `credential_calls` are the requests
-    with certificates that are revoked at some time.
+    with certificates that are revoked at some time, and `expiry_calls` those about campaigns that
+    the retention policy selects.
     """
 
     calls: list[Call]
@@ -217,6 +218,7 @@ class History:
     judgments: list[Judgment] = field(default_factory=list)
     exports: list[Export] = field(default_factory=list)
     credential_calls: list[Call] = field(default_factory=list)
+    expiry_calls: list[Call] = field(default_factory=list)
     revocations: list[Revocation] = field(default_factory=list)
     restores: list[Restore] = field(default_factory=list)
 

@@ -66,9 +66,8 @@ class LocalFarm:
         program = self.programs.get(name) or get_program_path()
         command = [str(program), role, "--config", str(self._get_config_file(name))]
         if role == "worker":
-            history_file = self.directory / f"{name}.history.jsonl"
             command += ["--jobs", str(JOB_COUNT), "--machine-name", name]
-            command += ["--history-file", str(history_file)]
+            command += ["--history-file", str(self.get_history_file(name))]
         log_file = self.directory / f"{name}.log"
         self._processes[name] = NodeProcess(command, log_file, self.variables.get(name, {}))
 
@@ -130,6 +129,15 @@ class LocalFarm:
 
     def get_disk(self, name: str) -> Disk:
         return Disk(self.directory / name / ("data" if name in self.stores else "cache"))
+
+    def get_history_file(self, worker: str) -> Path:
+        return self.directory / f"{worker}.history.jsonl"
+
+    def append_store_config(self, text: str) -> None:
+        """Adds `text` to the configuration of every store node. It applies from the next start."""
+        for name in self.stores:
+            path = self._get_config_file(name)
+            replace_text(path, path.read_text() + text)
 
     def update_config(self, name: str, settings: dict[str, object]) -> None:
         update_settings(self._get_config_file(name), settings)

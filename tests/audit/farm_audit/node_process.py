@@ -59,6 +59,14 @@ class NodeProcess:
             return self._process.wait(EXIT_TIMEOUT_SECONDS)
         return None
 
+    def has_signal_handler(self, number: signal.Signals) -> bool:
+        status = Path("/proc", str(self._process.pid), "status").read_text()
+        mask = int(status.split("SigCgt:")[1].split()[0], 16)
+        return bool(mask >> (number - 1) & 1)
+
+    def send_signal(self, number: signal.Signals) -> None:
+        self._process.send_signal(number)
+
     def signal_descendants(self, number: signal.Signals) -> None:
         for process_id in list_descendants(self._process.pid):
             with contextlib.suppress(ProcessLookupError):

@@ -3,12 +3,14 @@
 import os
 from collections.abc import Callable, Iterable
 from concurrent.futures import ThreadPoolExecutor
+from dataclasses import replace
 from functools import partial
+from pathlib import Path
 
 from .build_repair import probe_build_repair
 from .concurrent_traces import judge_trace
 from .evidence import Evidence
-from .history import Export, Probe
+from .history import Export, History, Probe
 from .scheduling_probes import probe_scheduling
 from .shared_slots import probe_shared_slots
 from .standalone_probes import probe_comparison, probe_local_run, probe_single_store
@@ -17,6 +19,18 @@ from .workloads import MIN_FULL_RUN_SECONDS, NONDETERMINISTIC_WORKLOADS, Workloa
 
 # The share of each workload's seeds that is traced. All seeds of a replicated engine are.
 TRACED_SHARES = {"mutated": 1.0, "correct": 0.05, "buggy": 0.05, "contained": 0.025}
+
+
+def extend_baselines(workloads: dict[str, Workload], history: History, directory: Path) -> None:
+    """Adds the seeds that the farm has appended beyond those of each workload."""
+    names = history.get_workloads()
+    ends = {name: workload.seeds.stop for name, workload in workloads.items()}
+    for call in history.select_answered_calls("list_verdicts"):
+        name = names[call.arguments["campaign"]]
+        ends[name] = max([ends[name], *(seed + 1 for seed, _, _, _ in call.answer[-1:])])
+    for name, workload in workloads.items():
+        if seeds := range(workload.seeds.stop, ends[name]):
+            run_baseline(replace(workload, seeds=seeds), directory)
 
 
 def record_undisturbed_runs(

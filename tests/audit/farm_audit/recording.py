@@ -8,13 +8,23 @@ from pathlib import Path
 from .client import Client
 from .command_team import COMMAND_TEAM, CommandTeam
 from .evidence import Evidence
+from .expiry_team import EXPIRY_TEAM, EXPIRY_WORKLOADS, RETENTION_POLICY, ExpiryTeam
 from .faults import FaultInjector
 from .history import Json
 from .local_farm import LocalFarm
 from .program import run_syncsim
 from .request_probes import RequestProber, read_build_chunks
 from .task_team import TASK_TEAM, TaskTeam
-from .teams import ORDINARY_TEAMS, TEAMS, Team, probe_node, upload_build, upload_builds
+from .teams import (
+    DURATION_TEAM,
+    DURATION_WORKLOADS,
+    ORDINARY_TEAMS,
+    TEAMS,
+    Team,
+    probe_node,
+    upload_build,
+    upload_builds,
+)
 from .thread_group import ThreadGroup
 from .workloads import Workload, build_audit_engine, select_scenario
 
@@ -25,7 +35,7 @@ class Recorder(ThreadGroup):
         self._evidence = evidence
         self._farm_directory = farm_directory
         self._seed = seed
-        for team in (*TEAMS, COMMAND_TEAM, TASK_TEAM):
+        for team in (*TEAMS, COMMAND_TEAM, TASK_TEAM, DURATION_TEAM, EXPIRY_TEAM):
             if not self._get_config_file(team).exists():
                 run_syncsim("farm", "add-team", farm_directory, team)
 
@@ -44,17 +54,26 @@ class Recorder(ThreadGroup):
             evidence.directory / "tasks", task_config_file, task_client, evidence.probes, self._seed
         )
         if farm:
+            farm.append_store_config(RETENTION_POLICY)
             for name in farm.stores:
                 farm.start_node(name)
         uploader = (self._get_config_file(TEAMS[0]), self._create_client(TEAMS[0]))
         campaigns = {name: upload_build(item, *uploader) for name, item in workloads.items()}
         upload_builds(workloads.values(), list(map(self._get_config_file, TEAMS[1:])))
+        for team_name, names in (
+            (DURATION_TEAM, DURATION_WORKLOADS),
+            (EXPIRY_TEAM, EXPIRY_WORKLOADS),
+        ):
+            upload_builds(map(workloads.__getitem__, names), [self._get_config_file(team_name)])
         specs = {name: campaign["spec"] for name, campaign in campaigns.items()}
         teams = [
             Team(self._create_client(name), workloads, specs, self._seed, self.stop)
-            for name in TEAMS
+            for name in (*TEAMS, DURATION_TEAM)
         ]
-        *ordinary_teams, flooding_team = teams
+        *ordinary_teams, flooding_team, duration_team = teams
+        expiry_config_file = self._get_config_file(EXPIRY_TEAM)
+        expiry_client = Client(expiry_config_file, evidence.expiry_calls, self.abort)
+        expiry_team = ExpiryTeam(expiry_client, workloads, specs, self._seed)
         print(f"running the load for {duration_seconds} s", flush=True)
         threads = list(map(self.start_thread, background_tasks))
         threads += [self.start_thread(team.run_campaigns) for team in ordinary_teams]
@@ -77,6 +96,9 @@ class Recorder(ThreadGroup):
                 continue
             for name in farm.workers:
                 farm.start_node(name)
+            threads.append(self.start_thread(partial(expiry_team.run_campaigns, self.stop)))
+        threads.append(self.start_thread(duration_team.run_campaigns_with_durations))
+        if farm:
             client = self._create_client(TEAMS[0])
             injector = FaultInjector(
                 farm, client, evidence.faults, evidence.probes, self._seed, self.stop
@@ -94,6 +116,8 @@ class Recorder(ThreadGroup):
         if not self.abort.is_set():
             readers = [team.read_all_campaigns for team in teams]
             readers.append(command_team.export_retained_campaigns)
+            arguments = (expiry_config_file, evidence.directory / "expiry", evidence.probes)
+            readers.append(partial(expiry_team.read_all_campaigns, *arguments))
             self.join_threads(list(map(self.start_thread, readers)))
 
     def _get_config_file(self, team: str) -> Path:

@@ -1,5 +1,6 @@
 """The behavior of the teams that submit campaigns and read their results."""
 
+import itertools
 import json
 import random
 import threading
@@ -17,6 +18,10 @@ from .workloads import NONDETERMINISTIC_WORKLOADS, Workload
 
 ORDINARY_TEAMS = ("audit-1", "audit-2", "audit-3")
 TEAMS = (*ORDINARY_TEAMS, FLOODING_TEAM)
+DURATION_TEAM = "audit-duration"
+# Their seeds are slow enough to keep the appended ones few.
+DURATION_WORKLOADS = ("mutated", "slow")
+DURATION_INTERVAL_SECONDS = 10
 POLL_SECONDS = 0.2
 # These rates bound the size of the history on a farm of any speed.
 MAX_SEEDS_PER_SECOND = 25
@@ -64,6 +69,25 @@ class Team:
                 if len(self.campaigns) > 3 and self._random.random() < 0.15:
                     self._client.call_leader("delete_campaign", {"campaign": campaign})
             self._stop.wait(next_start - time.monotonic())
+
+    def run_campaigns_with_durations(self) -> None:
+        """Cancels some of them, and repeats each submission once the seed range has grown."""
+        for workload in itertools.cycle(DURATION_WORKLOADS):
+            seed_count = self._random.randint(1, 4)
+            submission = self._create_submission(workload, seed_count)
+            millis = self._random.randint(500, 3000)
+            duration = {"total_millis": millis, "remaining_millis": millis}
+            submission["spec"]["duration"] = duration | {"min_seed_count": seed_count}
+            # From the first seed, the range mostly stays within those of the undisturbed run.
+            submission["spec"]["seeds"]["first"] = str(self._workloads[workload].seeds.start)
+            if (campaign := self._submit_campaign(submission)) is not None:
+                if len(self.campaigns) > 1 and self._random.random() < 0.15:
+                    self._stop.wait(self._random.uniform(0, millis / 1000))
+                    self._client.call_leader("cancel_campaign", {"campaign": campaign})
+                self._wait_for_campaign(campaign)
+                self._client.call_leader("submit_campaign", submission)
+            if self._stop.wait(DURATION_INTERVAL_SECONDS):
+                return
 
     def flood_queue(self) -> None:
         """Repeatedly fills the queue behind one long campaign, and cancels some long ones."""

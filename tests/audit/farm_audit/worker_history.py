@@ -11,27 +11,26 @@ from .history import Exchange, Json, Result, parse_log_id
 LINE_START = re.compile(r'\{"(?:version|event|batches)"')
 
 
-def read_exchanges(paths: Iterable[Path]) -> list[Exchange]:
+def read_exchanges(paths: Iterable[Path], offset: int = 0) -> list[Exchange]:
     exchanges: dict[tuple[str, int], Exchange] = {}
-    for line in _read_complete_lines(paths):
+    for line in _read_complete_lines(paths, offset):
         key = (line["worker"], line["sequence"])
         if line["event"] == "sent":
-            results = [
-                Result(
-                    batch["campaign"],
-                    int(result["seed"]),
-                    result["execution_id"],
-                    _format_outcome(result["outcome"]),
-                    result["trace_hash"],
-                )
-                for batch in line["batches"]
-                for result in batch["results"]
-            ]
+            results = _list_results(line)
             exchanges[key] = Exchange(key[0], line["unix_micros"], None, None, results)
         elif line["event"] == "confirmed" and key in exchanges:
             exchanges[key].end = line["unix_micros"]
             exchanges[key].log_id = parse_log_id(line["log_id"])
     return list(exchanges.values())
+
+
+def count_unconfirmed_results(path: Path, offset: int) -> int:
+    """Counts the results that were sent after the byte `offset` of `path`, and never confirmed."""
+    sent: set[Result] = set()
+    confirmed: set[Result] = set()
+    for exchange in read_exchanges([path] if path.exists() else [], offset):
+        (confirmed if exchange.end else sent).update(exchange.results)
+    return len(sent - confirmed)
 
 
 def read_confirmed_batches(paths: Iterable[Path], campaigns: set[int]) -> Iterator[Json]:
@@ -44,6 +43,20 @@ def read_confirmed_batches(paths: Iterable[Path], campaigns: set[int]) -> Iterat
             yield from sent_batches.pop(key, [])
 
 
+def _list_results(line: Json) -> list[Result]:
+    return [
+        Result(
+            batch["campaign"],
+            int(result["seed"]),
+            result["execution_id"],
+            _format_outcome(result["outcome"]),
+            result["trace_hash"],
+        )
+        for batch in line["batches"]
+        for result in batch["results"]
+    ]
+
+
 def _format_outcome(outcome: Json) -> str:
     if outcome == "pass":
         return "pass"
@@ -51,10 +64,11 @@ def _format_outcome(outcome: Json) -> str:
     return f"{name}:{content['oracle' if name == 'fail' else 'reason']}"
 
 
-def _read_complete_lines(paths: Iterable[Path]) -> Iterator[Json]:
+def _read_complete_lines(paths: Iterable[Path], offset: int = 0) -> Iterator[Json]:
     """Skips a line that a killed worker left torn, but not a line that was appended to it."""
     for path in paths:
         with path.open(errors="replace") as file:
+            file.seek(offset)
             for line in file:
                 try:
                     yield json.loads(line)

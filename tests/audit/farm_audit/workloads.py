@@ -103,7 +103,7 @@ def create_workloads(seed: int, duration_seconds: float, build_file: Path) -> di
 
 
 def run_baseline(workload: Workload, directory: Path) -> None:
-    """Runs all seeds on a farm without faults, and saves the verdicts in `directory`."""
+    """Runs all seeds on a farm without faults, and adds the verdicts to those in `directory`."""
     output_directory = directory / f"baseline-{workload.name}"
     run_syncsim(
         *("run", *workload.options, "--output-directory", output_directory, "--jobs", 4),
@@ -112,7 +112,8 @@ def run_baseline(workload: Workload, directory: Path) -> None:
         expected_statuses=(0, 1, 3),
         program=workload.program,
     )
-    (output_directory / "verdicts.jsonl").rename(f"{output_directory}.jsonl")
+    with open(f"{output_directory}.jsonl", "a") as file:
+        file.write((output_directory / "verdicts.jsonl").read_text())
     shutil.rmtree(output_directory)
 
 

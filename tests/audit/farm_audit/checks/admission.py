@@ -3,16 +3,17 @@
 from collections import Counter, defaultdict
 from collections.abc import Iterator
 
-from ..history import Call, History
+from ..history import Call, History, Json
 from .durability import OVERVIEW_METHODS, VERDICT_COUNTS
 
 FLOODING_TEAM = "audit-flood"
 EXPECTED_STATUSES = ("ok", "no_reply", "not_leader", "unavailable")
 
 
-def _get_seeds(submission: Call) -> range:
-    first_seed = submission.arguments["first_seed"]
-    return range(first_seed, first_seed + submission.arguments["seed_count"])
+def _get_seeds(submission: Call, overview: Json) -> range:
+    spec = submission.arguments
+    seed_count = (overview["counts"] if spec["duration_millis"] else spec)["seed_count"]
+    return range(spec["first_seed"], spec["first_seed"] + seed_count)
 
 
 def _get_log_index(call: Call) -> int:
@@ -36,11 +37,12 @@ def check_completion(history: History) -> Iterator[str]:
     for campaign, submission in history.get_submissions().items():
         overview = reads.get(campaign, submission).answer
         state, counts = overview["state"], overview["counts"]
+        seeds = _get_seeds(submission, overview)
         kinds = Counter((verdict or "pending").split(":")[0] for _, verdict in entries[campaign])
         if state != "complete" and not (state == "canceled" and campaign in cancellations):
             yield f"campaign {campaign} ended as {state}: {counts}"
-        elif [seed for seed, _ in entries[campaign]] != list(_get_seeds(submission)):
-            yield f"campaign {campaign} does not list each of {_get_seeds(submission)} once"
+        elif [seed for seed, _ in entries[campaign]] != list(seeds):
+            yield f"campaign {campaign} does not list each of {seeds} once"
         elif state == "complete" and kinds["pending"]:
             yield f"campaign {campaign} is complete with {kinds['pending']} pending seeds"
         elif any(counts[name] != kinds[name.removesuffix("_count")] for name in VERDICT_COUNTS):

@@ -10,7 +10,7 @@ from .timeline import Timeline
 
 OVERVIEW_METHODS = ("submit_campaign", "get_campaign", "cancel_campaign")
 VERDICT_COUNTS = ("pass_count", "fail_count", "harness_error_count")
-MONOTONIC_COUNTS = (*VERDICT_COUNTS, "verified_count", "shrunk_count", "result_count")
+MONOTONIC_COUNTS = (*VERDICT_COUNTS, "seed_count", "verified_count", "shrunk_count", "result_count")
 
 
 def check_campaign_existence(history: History) -> Iterator[str]:

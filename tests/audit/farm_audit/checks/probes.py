@@ -43,6 +43,10 @@ def check_resends(history: History) -> Iterator[str]:
     return _check_topic(history, "resends", is_required=history.is_local)
 
 
+def check_drains(history: History) -> Iterator[str]:
+    return _check_topic(history, "drains", is_required=history.is_local)
+
+
 def check_certificates(history: History) -> Iterator[str]:
     return _check_topic(history, "certificates", is_required=True)
 

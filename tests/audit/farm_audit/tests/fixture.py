@@ -31,11 +31,25 @@ SPEC = {
     "seed_count": 2,
     "execution_count": 2,
     "max_shrink_count": None,
+    # The calls are 100 µs apart.
+    "duration_millis": 0.2,
+    "labels": {},
 }
 PASSED = [7, "pass", "aa", 2]
 FAILED = [8, "fail:model", "bb", 2]
 PENDING = [8, None, None, 0]
-PROBE_TOPICS = ("roles", "limits", "commands", "resends", "stops", "builds", "tasks", "scheduling")
+PROBE_TOPICS = (
+    "roles",
+    "limits",
+    "commands",
+    "resends",
+    "stops",
+    "builds",
+    "tasks",
+    "scheduling",
+    "drains",
+)
+EXPIRED_AT = 2_000_000
 
 
 def create_overview(state: str = "complete", **changed_counts: int) -> Json:
@@ -53,7 +67,22 @@ def create_overview(state: str = "complete", **changed_counts: int) -> Json:
     if state == "queued":
         counts = dict.fromkeys(counts, 0) | {"seed_count": 2, "pending_count": 2}
     counts |= changed_counts
-    return {"id": 1, "team": "audit-1", "state": state, "revision": 0, "counts": counts}
+    return {
+        "id": 1,
+        "team": "audit-1",
+        "state": state,
+        "revision": 0,
+        "counts": counts,
+        "is_expired": False,
+    }
+
+
+EXPIRED_OVERVIEW = create_overview() | {"is_expired": True}
+SUMMARY = {
+    "counts": create_overview()["counts"],
+    "problems": [{"id": "problem", "failure_count": 1}],
+    "unclassified_count": 0,
+}
 
 
 def create_trace() -> Trace:
@@ -119,6 +148,22 @@ class Scenario:
         self.add_call("list_campaigns", {"first": 0}, [[1, "buggy key"]])
         flood = SPEC | {"key": "flood", "name": "slow flood"}
         self.add_call("submit_campaign", flood, None, team="audit-flood", status="refused")
+        spec = SPEC | {"labels": {"retention": "summary"}}
+        self.add_expiry_call("submit_campaign", spec, create_overview("queued"))
+        self.add_expiry_call("list_verdicts", PAGE, [PASSED, FAILED])
+        self.add_expiry_call("get_campaign", CAMPAIGN, EXPIRED_OVERVIEW)
+        self.add_expiry_call("list_verdicts", PAGE, None, "invalid_request")
+        self.add_expiry_call("get_summary", CAMPAIGN, {"summary": SUMMARY})
+        self.add_expiry_call("get_problem_example", CAMPAIGN | {"problem": "problem"}, "example")
+
+    def add_expiry_call(
+        self, method: str, arguments: Json, answer: Json, status: str = "ok"
+    ) -> None:
+        """The first two calls precede `EXPIRED_AT`."""
+        index = len(self.history.expiry_calls)
+        start = 100 * index + (EXPIRED_AT if index > 1 else 0)
+        call = Call("audit-1", 1, method, arguments, start, start + 50, status, [1, 5], answer)
+        self.history.expiry_calls.append(call)
 
     def add_call(self, method: str, arguments: Json, answer: Json, **fields: Json) -> None:
         start = 100 * len(self.calls)
