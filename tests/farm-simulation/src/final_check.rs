@@ -12,6 +12,7 @@ use syncsim_farm::message::{
     ShrinkState,
 };
 use syncsim_farm::verdict::Verdict;
+use syncsim_runner::BuildDigest;
 use tokio::time::sleep;
 
 use crate::client::Team;
@@ -69,15 +70,7 @@ pub async fn check_team(world: &World, team: &Team, machines: &[Arc<Machine>]) -
             // `check_expiry` reads the builds that must stay.
             continue;
         }
-        let build = export.status.spec.build;
-        let blobs = team.client.download_blobs(build).await?;
-        for (machine, blob) in machines
-            .iter()
-            .flat_map(|machine| repeat(machine).zip(&blobs))
-        {
-            let build = blob.get_id().digest;
-            wait_until_served(machine, Request::GetBuildChunk { build, index: 0 }).await;
-        }
+        wait_for_build(team, machines, export.status.spec.build).await?;
     }
     for &campaign in &team.deleted_campaigns {
         let result = team.client.get_campaign(campaign).await;
@@ -89,7 +82,7 @@ pub async fn check_team(world: &World, team: &Team, machines: &[Arc<Machine>]) -
 }
 
 /// Waits until each of the team's campaigns has expired, and reads what must be left of it.
-pub async fn check_expiry(world: &World, team: &Team) -> CheckResult {
+pub async fn check_expiry(world: &World, team: &Team, machines: &[Arc<Machine>]) -> CheckResult {
     for &campaign in &team.campaigns {
         while !team
             .client
@@ -101,6 +94,9 @@ pub async fn check_expiry(world: &World, team: &Team) -> CheckResult {
             sleep(POLL_INTERVAL).await;
         }
         let entry = check_expired_campaign(team, campaign).await?;
+        if let Some(summary) = entry.summary.as_ref().filter(|it| !it.problems.is_empty()) {
+            wait_for_build(team, machines, summary.build).await?;
+        }
         let is_revised = entry.overview.is_revised_after_expiry();
         world.history.count_event(if is_revised {
             "revised_expiry"
@@ -135,6 +131,19 @@ pub async fn check_expired_campaign(
 
 fn has_all_work_ended(status: &CampaignStatus) -> bool {
     status.overview.state.has_ended() && status.gates.iter().all(|gate| gate.state.has_ended())
+}
+
+/// Waits until every node serves each blob of `build`.
+async fn wait_for_build(team: &Team, machines: &[Arc<Machine>], build: BuildDigest) -> CheckResult {
+    let blobs = team.client.download_blobs(build).await?;
+    for (machine, blob) in machines
+        .iter()
+        .flat_map(|machine| repeat(machine).zip(&blobs))
+    {
+        let build = blob.get_id().digest;
+        wait_until_served(machine, Request::GetBuildChunk { build, index: 0 }).await;
+    }
+    Ok(())
 }
 
 async fn wait_until_served(machine: &Machine, request: Request) {

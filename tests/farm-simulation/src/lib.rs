@@ -387,7 +387,11 @@ async fn run_farm(world: &World, workload: Workload) -> Result<(), Box<dyn std::
         })??;
     }
     for team in teams.iter().filter(|_| has_expiry) {
-        let result = timeout(COMPLETION_TIMEOUT, final_check::check_expiry(world, team)).await;
+        let result = timeout(
+            COMPLETION_TIMEOUT,
+            final_check::check_expiry(world, team, &farm.machines),
+        )
+        .await;
         result.map_err(|_| farm.describe_timeout("a campaign does not expire"))??;
     }
     let result = timeout(

@@ -1,6 +1,8 @@
 //! The checks of one reply. A read must show all that was confirmed before it was sent, and nothing
 //! that was not sent before it was answered.
 
+use std::collections::BTreeSet;
+
 use syncsim_core::id::Seed;
 use syncsim_farm::id::CampaignId;
 use syncsim_farm::message::{
@@ -20,6 +22,25 @@ impl SentResult {
         self.confirmed_at
             .is_some_and(|confirmed_at| confirmed_at < event)
     }
+}
+
+/// Returns whether the counts are those of the engine. An expired campaign lists no verdict that could be checked.
+fn has_expected_counts(status: &CampaignStatus) -> bool {
+    let spec = &status.spec;
+    let counts = status.overview.counts;
+    let count_seeds = |behavior| {
+        let has_behavior = |&seed: &Seed| Behavior::for_seed(&spec.scenario, seed) == behavior;
+        spec.seeds.iter().filter(has_behavior).count() as u64
+    };
+    let fail_count = count_seeds(Behavior::Fail);
+    let min_pass_count = count_seeds(Behavior::Pass);
+    let max_pass_count = min_pass_count + count_seeds(Behavior::Nondeterministic);
+    if status.overview.state != CampaignState::Complete {
+        return counts.fail_count <= fail_count && counts.pass_count <= max_pass_count;
+    }
+    counts.fail_count == fail_count
+        && (min_pass_count..=max_pass_count).contains(&counts.pass_count)
+        && counts.shrunk_count == fail_count.min(spec.max_shrink_count.unwrap_or(u64::MAX))
 }
 
 impl Record {
@@ -49,6 +70,8 @@ impl Record {
                 self.campaigns.entry(id).or_insert(ConfirmedCampaign {
                     idempotency_key: idempotency_key.clone(),
                     spec: (**spec).clone(),
+                    input_digest: spec.compute_input_digest(),
+                    last_unexpired_read: 0,
                     is_cancel_requested: false,
                     is_delete_requested: false,
                 });
@@ -69,7 +92,11 @@ impl Record {
         }
     }
 
-    fn list_results(&self, campaign: CampaignId, seed: Seed) -> impl Iterator<Item = &SentResult> {
+    pub(super) fn list_results(
+        &self,
+        campaign: CampaignId,
+        seed: Seed,
+    ) -> impl Iterator<Item = &SentResult> {
         let executions = self
             .results
             .get(&campaign)
@@ -79,28 +106,47 @@ impl Record {
             .flat_map(|executions| executions.values())
     }
 
-    fn check_status(&self, sent_at: EventNumber, status: &CampaignStatus) -> Result<(), String> {
+    /// Returns how many results `status` must count at least, and how many it may count at most.
+    fn bound_result_count(&self, sent_at: EventNumber, status: &CampaignStatus) -> (u64, u64) {
         let id = status.overview.id;
-        let counts = status.overview.counts;
-        let campaign = &self.campaigns[&id];
+        // An expired campaign ignores a late result, so only those from before the expiry are certain.
+        let saved_before = if status.overview.is_expired() {
+            self.campaigns[&id].last_unexpired_read
+        } else {
+            sent_at
+        };
         let mut confirmed_count = 0;
         let mut sent_count = 0;
-        for executions in self
-            .results
-            .get(&id)
-            .into_iter()
-            .flat_map(|seeds| seeds.values())
-        {
+        for (&seed, executions) in self.results.get(&id).into_iter().flatten() {
+            let is_refuted =
+                status.code_sharing.mismatch_seed.is_some() && self.has_path_mismatch(id, seed);
             let confirmed = executions
                 .values()
-                .filter(|record| record.is_confirmed_before(sent_at))
-                // A mismatch with separate contexts removes them.
-                .filter(|record| {
-                    !record.has_shared_code || status.code_sharing.mismatch_seed.is_none()
-                });
+                .filter(|record| record.is_confirmed_before(saved_before))
+                .filter(|record| !(record.has_shared_code && is_refuted));
             confirmed_count += confirmed.count().min(MAX_COUNTED_RESULT_COUNT) as u64;
             sent_count += executions.len() as u64;
         }
+        if status.overview.is_revised_after_expiry() {
+            // The discard could not remove them.
+            sent_count += self.faulty_results.get(&id).map_or(0, BTreeSet::len) as u64;
+        }
+        (confirmed_count, sent_count)
+    }
+
+    fn check_status(
+        &mut self,
+        sent_at: EventNumber,
+        status: &CampaignStatus,
+    ) -> Result<(), String> {
+        let id = status.overview.id;
+        let counts = status.overview.counts;
+        if !status.overview.is_expired() {
+            let campaign = self.campaigns.get_mut(&id).expect("it was submitted");
+            campaign.last_unexpired_read = campaign.last_unexpired_read.max(sent_at);
+        }
+        let campaign = &self.campaigns[&id];
+        let (confirmed_count, sent_count) = self.bound_result_count(sent_at, status);
         let verdict_count = counts.pass_count + counts.fail_count + counts.harness_error_count;
         let is_open = status.spec.has_open_range();
         let is_finished = counts.pending_count == 0 && counts.pending_shrink_count == 0 && !is_open;
@@ -116,21 +162,25 @@ impl Record {
             "it has fewer seeds than were submitted".into()
         } else if !is_open && last_leased_seed > status.spec.seeds.get_last() {
             format!("its final range lacks the leased seed {last_leased_seed:?}")
-        } else if counts.result_count < confirmed_count
-            // Neither a canceled nor an expired campaign saves a late result.
-            && !campaign.is_cancel_requested
-            && !status.overview.is_expired()
-        {
+        } else if counts.result_count < confirmed_count && !campaign.is_cancel_requested {
             format!("results are lost: {confirmed_count} were confirmed")
         } else if status.overview.is_expired()
             && !(self.allows_expiry && status.overview.state.has_ended())
         {
             "it has expired without a policy, or before its end".into()
-        } else if counts.result_count > sent_count
-            && sent_at >= self.first_checked_event
-            // Such a campaign still counts the results of the faulty machine.
+        } else if status.overview.is_revised_after_expiry() && !self.has_faulty_input(id) {
+            "it is revised after its expiry, but the faulty machine had no part in it".into()
+        } else if status.overview.is_expired()
             && !status.overview.is_revised_after_expiry()
+            && sent_at >= self.first_checked_event
+            && !has_expected_counts(status)
         {
+            "it has expired with wrong verdicts or unshrunk failures".into()
+        } else if let Some(seed) = status.code_sharing.mismatch_seed
+            && !self.has_path_mismatch(id, seed)
+        {
+            format!("its audit has failed, but the results of seed {seed} do not differ")
+        } else if counts.result_count > sent_count && sent_at >= self.first_checked_event {
             format!("results are counted twice: {sent_count} were sent")
         } else if verdict_count + counts.pending_count != status.spec.seeds.count {
             "the counts do not add up to the seed count".into()
@@ -149,33 +199,55 @@ impl Record {
         id: CampaignId,
         seed: Seed,
     ) -> Vec<Fingerprint> {
-        let input_digest = self.campaigns[&id].spec.compute_input_digest();
-        (self.campaigns.iter())
-            .filter(|(_, other)| !other.is_cancel_requested && !other.is_delete_requested)
-            .filter(|&(&other_id, _)| other_id == id || !self.allows_expiry)
-            .filter(|(_, other)| other.spec.compute_input_digest() == input_digest)
-            .flat_map(|(&other_id, _)| self.list_results(other_id, seed))
-            .filter(|result| result.is_confirmed_before(sent_at))
-            .map(|result| result.fingerprint)
-            .collect()
+        let campaigns = Vec::from_iter(self.list_comparable_campaigns(id));
+        let has_path_mismatch = campaigns.iter().any(|&other_id| {
+            self.campaigns.contains_key(&other_id) && self.has_path_mismatch(other_id, seed)
+        });
+        let list_saved_results = |other_id, saved_before| {
+            self.list_results(other_id, seed)
+                .filter(move |result| result.is_confirmed_before(saved_before))
+                .filter(move |result| !(result.has_shared_code && has_path_mismatch))
+        };
+        if has_path_mismatch && list_saved_results(id, sent_at).next().is_none() {
+            // A pass from shared code stays until the cursor of the failed audit reaches it.
+            return Vec::new();
+        }
+        let mut fingerprints = Vec::new();
+        for other_id in campaigns {
+            let Some(other) = self.campaigns.get(&other_id) else {
+                continue;
+            };
+            let mut saved_before = sent_at;
+            if other_id != id && self.allows_expiry {
+                // The other campaign is compared only if it was still whole when both had a result.
+                saved_before = saved_before.min(other.last_unexpired_read);
+                if !self
+                    .list_results(id, seed)
+                    .any(|result| result.is_confirmed_before(saved_before))
+                {
+                    continue;
+                }
+            }
+            if !other.is_cancel_requested && !other.is_delete_requested {
+                fingerprints
+                    .extend(list_saved_results(other_id, saved_before).map(|it| it.fingerprint));
+            }
+        }
+        fingerprints
     }
 
     /// Returns true if the faulty machine has sent a record of the seed in a campaign with the same input.
     fn has_faulty_record(&self, id: CampaignId, seed: Seed) -> bool {
-        let compute_input_digest = |id| self.campaigns[id].spec.compute_input_digest();
+        let get_input_digest = |id| self.campaigns[id].input_digest;
         let mut other_ids = self.faulty_seeds.get(&seed).into_iter().flatten();
-        other_ids.any(|other_id| compute_input_digest(other_id) == compute_input_digest(&id))
+        other_ids.any(|other_id| get_input_digest(other_id) == get_input_digest(&id))
     }
 
-    /// Returns true if shared code may have given a result that differs from one of separate contexts.
-    fn has_refutable_result(&self, id: CampaignId, seed: Seed) -> bool {
-        let spec = &self.campaigns[&id].spec;
-        let may_differ = is_leaking(&spec.scenario)
-            || Behavior::for_seed(&spec.scenario, seed) == Behavior::Nondeterministic;
-        let is_shared = |&other_id: &CampaignId| {
-            (self.list_results(other_id, seed)).any(|result| result.has_shared_code)
-        };
-        may_differ && self.results.keys().any(is_shared)
+    /// Returns true if the faulty machine has sent a record that may have affected campaign `id`.
+    fn has_faulty_input(&self, id: CampaignId) -> bool {
+        let seeds = self.campaigns[&id].spec.seeds;
+        self.faulty_results.contains_key(&id)
+            || seeds.iter().any(|seed| self.has_faulty_record(id, seed))
     }
 
     fn check_verdict(
@@ -195,22 +267,39 @@ impl Record {
         if needs_separate_result && !has_separate_result {
             return Err("the verdict rests on shared code alone".into());
         }
-        if self.has_refutable_result(id, entry.seed) {
-            // `code_sharing::check_export` checks the final verdict.
-            return Ok(());
+        let results = || self.list_results(id, entry.seed);
+        let confirmed_results = || results().filter(|record| record.is_confirmed_before(sent_at));
+        let is_listed = |fingerprint: Fingerprint| Some(fingerprint.trace_hash) == entry.trace_hash;
+        let is_shared_pass = |record: &SentResult| {
+            record.has_shared_code && record.fingerprint.outcome == Verdict::Pass
+        };
+        // Shared code may turn a failure into a pass, which only a result from separate contexts refutes.
+        let is_leaked_pass = is_leaking(&campaign.spec.scenario)
+            && entry.verdict == Some(Verdict::Pass)
+            && results().any(|record| is_shared_pass(record) && is_listed(record.fingerprint));
+        if is_leaked_pass && confirmed_results().any(is_separate) {
+            return Err("the pass rests on refuted results".into());
         }
-        let expected = (behavior.get_outcome().as_ref())
-            .map_or(Verdict::ATTEMPTS_EXHAUSTED, Verdict::from_outcome);
+        let expected = match behavior.get_outcome() {
+            _ if is_leaked_pass => Verdict::Pass,
+            Some(outcome) => Verdict::from_outcome(&outcome),
+            None => Verdict::ATTEMPTS_EXHAUSTED,
+        };
         let required_count = match expected {
             Verdict::Pass => campaign.spec.execution_count.into(),
             Verdict::ATTEMPTS_EXHAUSTED => 0,
             _ => 2,
         };
-        let results = || self.list_results(id, entry.seed);
-        let is_listed = |fingerprint: Fingerprint| Some(fingerprint.trace_hash) == entry.trace_hash;
-        let confirmed_count = results()
-            .filter(|record| record.is_confirmed_before(sent_at) && is_separate(record))
-            .count();
+        let is_deciding = |record: &&SentResult| {
+            let needs_audit = CodeSharing::is_audited(entry.seed)
+                || !is_shared_pass(record)
+                || expected != Verdict::Pass;
+            is_separate(record)
+                || (entry.verdict.is_none()
+                    && (!needs_audit || confirmed_results().any(is_separate))
+                    && !self.may_have_failed_audit(id))
+        };
+        let confirmed_count = confirmed_results().filter(is_deciding).count();
         // A discard may leave one result, and the seed then needs two more.
         let deciding_count = match self.has_faulty_record(id, entry.seed) {
             true => 3,
@@ -255,14 +344,15 @@ impl Record {
         entry: &VerdictEntry,
     ) -> Result<(), String> {
         let key = (id, entry.seed);
-        let has_shared_code =
-            (self.list_results(id, entry.seed)).any(|result| result.has_shared_code);
         match self.verdicts.get(&key) {
-            // A failed audit takes the verdict of a pass.
+            // A failed audit takes the verdict of a pass from shared code.
             Some(earlier)
-                if has_shared_code
-                    && earlier.verdict == Verdict::Pass
-                    && revision > earlier.revision => {}
+                if earlier.verdict == Verdict::Pass
+                    && revision > earlier.revision
+                    && self
+                        .list_results(id, entry.seed)
+                        .any(|it| it.has_shared_code)
+                    && self.may_have_failed_audit(id) => {}
             Some(earlier)
                 if earlier.observed_at > sent_at || entry.verdict == Some(earlier.verdict) =>
             {

@@ -1,12 +1,13 @@
 //! Records what clients and workers send and receive. [`check`] compares each reply with the record.
 
 mod check;
+mod paths;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex};
 
 use syncsim_core::id::Seed;
-use syncsim_farm::id::{CampaignId, ExecutionId, MachineId};
+use syncsim_farm::id::{CampaignId, Digest, ExecutionId, MachineId};
 use syncsim_farm::message::{CampaignSpec, ExchangeRequest, Reply, Request, Response};
 use syncsim_farm::record::RecordBatch;
 use syncsim_farm::verdict::{Fingerprint, Verdict};
@@ -27,6 +28,9 @@ struct SentResult {
 struct ConfirmedCampaign {
     idempotency_key: String,
     spec: CampaignSpec,
+    input_digest: Digest,
+    /// The latest request that found it unexpired.
+    last_unexpired_read: EventNumber,
     is_cancel_requested: bool,
     is_delete_requested: bool,
 }
@@ -49,6 +53,8 @@ struct Record {
     faulty_machine: Option<MachineId>,
     /// For each seed, the campaigns in which the faulty machine has sent a record of it.
     faulty_seeds: BTreeMap<Seed, BTreeSet<CampaignId>>,
+    /// The results of the faulty machine, for each campaign to which it has sent any record.
+    faulty_results: BTreeMap<CampaignId, BTreeSet<(Seed, ExecutionId)>>,
     /// The replies to earlier requests may show results of the faulty machine.
     first_checked_event: EventNumber,
     allows_expiry: bool,
@@ -94,7 +100,7 @@ impl History {
         record.first_checked_event = record.event_count + 1;
     }
 
-    /// From now on, a result need not be compared with those of other campaigns, which may have expired.
+    /// From now on, a campaign that has ended may expire.
     pub fn allow_expiry(&self) {
         self.record.lock().unwrap().allows_expiry = true;
     }
@@ -126,6 +132,8 @@ impl History {
             Request::Exchange(exchange) => {
                 for batch in &exchange.batches {
                     if Some(batch.machine) == record.faulty_machine {
+                        let results = record.faulty_results.entry(batch.campaign).or_default();
+                        results.extend(batch.results.iter().map(|it| (it.seed, it.execution_id)));
                         let seeds = (batch.results.iter().map(|result| result.seed))
                             .chain(batch.attempts.iter().map(|attempt| attempt.seed))
                             .chain(batch.shrinks.iter().map(|shrink| shrink.seed));
