@@ -14,6 +14,8 @@ const MIN_STARTUP_TIMEOUT_MILLIS: u64 = 60_000;
 /// A paused virtual machine may charge the whole pause to the process that was running, so the CPU
 /// time between two checks counts only up to this.
 const MAX_CHECK_CPU_MICROS: u64 = 1_000_000;
+/// An execution whose run queue time is unknown may have waited for a core for this multiple of its CPU time.
+const ASSUMED_RUN_QUEUE_FACTOR: u64 = 32;
 
 /// A limit on one handler, in milliseconds.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -92,6 +94,14 @@ impl HandlerWatchdog {
         let added_millis = total_millis.saturating_sub(self.total_run_queue_millis);
         self.total_run_queue_millis = total_millis;
         self.wall_millis = self.wall_millis.saturating_sub(added_millis);
+    }
+
+    /// Replaces [`Self::exclude_run_queue_time`] for an execution that can sleep, and whose run queue time cannot be
+    /// read. `total_cpu_micros` is that of the next check.
+    pub fn exclude_assumed_run_queue_time(&mut self, total_cpu_micros: u64) {
+        let added_cpu_micros = total_cpu_micros.saturating_sub(self.total_cpu_micros);
+        let assumed_millis = added_cpu_micros.saturating_mul(ASSUMED_RUN_QUEUE_FACTOR) / 1_000;
+        self.wall_millis = self.wall_millis.saturating_sub(assumed_millis);
     }
 
     /// Restarts the wall time if `total_cpu_micros` has grown since the latest check. It is for an execution that
@@ -202,6 +212,28 @@ mod tests {
             watchdog.check_limits(activity, index * 2_000, 100)
         });
         assert_eq!(limit, Some(HandlerLimit::CpuTime(10_000)));
+    }
+
+    #[test]
+    fn without_its_run_queue_time_a_handler_needs_a_thirty_second_of_a_core() {
+        let activity = Activity {
+            event_count: 7,
+            is_in_model: false,
+        };
+        for (check_cpu_micros, expected) in [
+            (3_125, (HandlerLimit::CpuTime(10_000), 3_200)),
+            // A loop that sleeps uses little CPU time, and so gets little more wall time.
+            (100, (HandlerLimit::WallTime(60_000), 619)),
+            (0, (HandlerLimit::WallTime(60_000), 601)),
+        ] {
+            let mut watchdog = HandlerWatchdog::new(10_000);
+            let limit = (0..10_000).find_map(|index| {
+                let cpu_micros = index * check_cpu_micros;
+                watchdog.exclude_assumed_run_queue_time(cpu_micros);
+                Some((watchdog.check_limits(activity, cpu_micros, 100)?, index))
+            });
+            assert_eq!(limit, Some(expected));
+        }
     }
 
     #[test]

@@ -107,9 +107,14 @@ impl RunningTask {
                     interval_millis
                 }
             };
-            // A confined server cannot read the run queue time of a linked task. At this level, the task cannot sleep.
-            if level == ContainmentLevel::Full && !get_shared_state().has_children() {
-                watchdog.restart_wall_time_after_progress(cpu_micros);
+            // A confined server cannot read the run queue time of a linked task.
+            if !get_shared_state().has_children() {
+                if level == ContainmentLevel::Full {
+                    // At this level, the task cannot sleep.
+                    watchdog.restart_wall_time_after_progress(cpu_micros);
+                } else if platform::read_run_queue_micros(self.process_id).is_none() {
+                    watchdog.exclude_assumed_run_queue_time(cpu_micros);
+                }
             }
             if let Some(limit) = watchdog.check_limits(activity, cpu_micros, waited_millis) {
                 let hang = locate_hang(self.process_id, limit)?;
