@@ -1,7 +1,7 @@
 """Adds the fault `subscription` to the TypeScript template."""
 
-from support.engines import TYPESCRIPT_SOURCE, create_typescript_template
-from support.files import replace_text
+from support.engines import TYPESCRIPT_SOURCE, create_typescript_template, run_engine
+from support.files import replace_text, write_file
 
 FILTER_SOURCE = """const findQuery = (notebook: number) => node.findQuery(notebook);
 
@@ -13,6 +13,12 @@ FILTER_SOURCE = """const findQuery = (notebook: number) => node.findQuery(notebo
   }
 
   function receiveEdits("""
+EDGE_CASE_SCENARIO = """client_count = 4
+edit_count = 150
+duration = "3m"
+workload.custom_edit_weights = { write_edge_case = 150 }
+subscriptions = { subscriber_count = 2, query_change_count = 1 }
+"""
 
 
 def create_subscribing_engine() -> None:
@@ -24,3 +30,11 @@ def create_subscribing_engine() -> None:
         replace_text(
             TYPESCRIPT_SOURCE, f"getRows(notebook).{method}", f"getVisibleRows(notebook).{method}"
         )
+
+
+def expect_failing_filter(condition: str) -> None:
+    """`condition` is an expression of `name` and `prefix` that replaces the correct one."""
+    create_subscribing_engine()
+    replace_text(TYPESCRIPT_SOURCE, "name.startsWith(prefix)", condition)
+    write_file("engine/scenario.toml", EDGE_CASE_SCENARIO)
+    run_engine(20).expect_failure()
