@@ -11,5 +11,17 @@ engine has child processes. So the exclusion never applied to a linked engine.
 
 **Test.** `handler_that_cannot_sleep_exceeds_its_wall_time_only_without_progress` in the runner's `watchdog.rs`. Only the case above ran without the fix, and it passed 3 of 3 runs with it.
 
-**Other options and limits.** Letting every runner read `/proc` would show linked engines the command lines of the machine. At the level `reduced` a handler can block, so the
-wall time still includes its waits for a core, and the executor's samples turn such a timeout into a killed attempt.
+**Other options and limits.** Letting every runner read `/proc` would show linked engines the command lines of the machine.
+
+## The levels `reduced` and `off`
+
+There a handler can block, so CPU time does not show that it has only waited for a core. With less than a twelfth of a core, a busy loop exceeded the wall time first, and the executor's samples
+turned that into a killed attempt: `attempts_exhausted` without a source line. `busy_loop_is_located_and_shrunk` failed that way on one core beside 3, 7 and 15 busy loops.
+
+| Option | Why it lost or won |
+| --- | --- |
+| Any CPU time restarts the wall time, as at `full` | A loop that sleeps for a second would run for days. |
+| Stop the task at its timeout, and read its voluntary context switches | It is exact, but interrupts system calls, and needs a second wait loop in the fork server. Not built. |
+| **Each millisecond of CPU time excuses 32 ms of wall time** | A busy loop with a thirty-second of a core gets its whole CPU time, and a blocked handler gains nothing. |
+
+The test then passed beside 7 and 15 busy loops, once each. The cost is a loop that sleeps through libc and uses 3% of a core: it now ends after 320 s instead of 60 s (calculated).
