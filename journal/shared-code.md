@@ -51,6 +51,7 @@ The scheduler then leases one execution in separate contexts.
 In a campaign of 48 seeds on 4 jobs, 15 of the 20 failures took two executions, and 5 took three. The number for a full night was not measured.
 
 **A cost of this rule.** If an engine is nondeterministic, and its rare result happens to be the shared one of an audited pair, sharing gets the blame. The outputs name that seed, and the campaign repeats its passes, but the seed is not `nondeterminism`.
+That is a [known issue](../docs/known-issues.md): the executor's own audit had reported it. Telling it from a real effect of sharing needs a second shared execution of that seed, which is not built.
 A campaign without a multiple of 32 and without a failure has no audit.
 
 ### Known differences

@@ -46,9 +46,8 @@ fn designs_with_one_backend_pass_as_kinds_of_client() {
     }
 }
 
-/// A correct engine stays correct if each read is filtered by its client's query.
-#[test]
-fn designs_pass_with_a_filter_on_their_reads() {
+/// Runs `seed_count` seeds of every design with the engine option `key` set to `true`.
+fn assert_designs_pass_with_option(key: &str, seed_count: u64) {
     // The designs that poll fast would take most of the time.
     for entry in DESIGNS
         .iter()
@@ -59,30 +58,21 @@ fn designs_pass_with_a_filter_on_their_reads() {
         } else {
             ROW_RUNNER_PATH
         };
-        TestRunner::start(
-            runner_path,
-            &[("design", entry.name), ("filters_reads", "true")],
-        )
-        .assert_seeds_pass("quick", 0..60);
+        TestRunner::start(runner_path, &[("design", entry.name), (key, "true")])
+            .assert_seeds_pass("quick", 0..seed_count);
     }
+}
+
+/// A correct engine stays correct if each read is filtered by its client's query.
+#[test]
+fn designs_pass_with_a_filter_on_their_reads() {
+    assert_designs_pass_with_option("filters_reads", 60);
 }
 
 /// No design stores an identity of its device, so a clone is to it what a restored backup is.
 #[test]
 fn designs_pass_with_cloned_devices() {
-    // The designs that poll fast would take most of the time.
-    for entry in DESIGNS
-        .iter()
-        .filter(|entry| !entry.name.ends_with("_polling"))
-    {
-        let runner_path = if entry.models.contains(&NotebookModel::NAME) {
-            NOTEBOOK_RUNNER_PATH
-        } else {
-            ROW_RUNNER_PATH
-        };
-        TestRunner::start(runner_path, &[("design", entry.name), ("clones", "true")])
-            .assert_seeds_pass("quick", 0..40);
-    }
+    assert_designs_pass_with_option("clones", 40);
 }
 
 /// These have at most one request outstanding for each notebook, and no timeout of their own.

@@ -95,6 +95,22 @@ impl Team {
         Ok(())
     }
 
+    async fn is_expired(&self, campaign: CampaignId) -> Result<bool, ClientError> {
+        let status = self.client.get_campaign(campaign).await?;
+        Ok(status.overview.is_expired())
+    }
+
+    pub async fn wait_for_expiry(
+        &self,
+        campaign: CampaignId,
+        poll_interval: Duration,
+    ) -> Result<(), ClientError> {
+        while !self.is_expired(campaign).await? {
+            sleep(poll_interval).await;
+        }
+        Ok(())
+    }
+
     /// Returns `None` if `call` is refused and `campaign` has expired.
     pub async fn allow_expiry<T>(
         &self,
@@ -103,12 +119,7 @@ impl Team {
     ) -> Result<Option<T>, ClientError> {
         let result = call.await;
         if matches!(result, Err(ClientError::Farm(FarmError::InvalidRequest(_))))
-            && self
-                .client
-                .get_campaign(campaign)
-                .await?
-                .overview
-                .is_expired()
+            && self.is_expired(campaign).await?
         {
             self.world.history.count_event("expired_read");
             return Ok(None);

@@ -84,15 +84,7 @@ pub async fn check_team(world: &World, team: &Team, machines: &[Arc<Machine>]) -
 /// Waits until each of the team's campaigns has expired, and reads what must be left of it.
 pub async fn check_expiry(world: &World, team: &Team, machines: &[Arc<Machine>]) -> CheckResult {
     for &campaign in &team.campaigns {
-        while !team
-            .client
-            .get_campaign(campaign)
-            .await?
-            .overview
-            .is_expired()
-        {
-            sleep(POLL_INTERVAL).await;
-        }
+        team.wait_for_expiry(campaign, POLL_INTERVAL).await?;
         let entry = check_expired_campaign(team, campaign).await?;
         if let Some(summary) = entry.summary.as_ref().filter(|it| !it.problems.is_empty()) {
             wait_for_build(team, machines, summary.build).await?;

@@ -177,16 +177,7 @@ impl Year {
         let Some(campaign) = campaign.filter(is_due) else {
             return Ok(());
         };
-        while !self
-            .team
-            .client
-            .get_campaign(campaign)
-            .await?
-            .overview
-            .is_expired()
-        {
-            sleep(POLL_INTERVAL).await;
-        }
+        self.team.wait_for_expiry(campaign, POLL_INTERVAL).await?;
         if random.draw_bool(50) {
             let machine = random.choose(&self.machines);
             machine.lock_state().disk_change = DiskChange::PowerLoss;
@@ -286,16 +277,7 @@ impl Year {
     /// Returns whether the night keeps its build.
     async fn check_expired_night(&self, night: &Night) -> Result<bool, Box<dyn std::error::Error>> {
         let campaign = night.campaign;
-        while !self
-            .team
-            .client
-            .get_campaign(campaign)
-            .await?
-            .overview
-            .is_expired()
-        {
-            sleep(POLL_INTERVAL).await;
-        }
+        self.team.wait_for_expiry(campaign, POLL_INTERVAL).await?;
         let entry = check_expired_campaign(&self.team, campaign).await?;
         let (_, summary) = night.results.as_deref().expect("a later night has ended");
         if entry.summary.as_ref() != Some(summary) {

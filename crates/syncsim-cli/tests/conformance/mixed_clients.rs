@@ -1,7 +1,7 @@
 //! Two kinds of client on the JavaScript host and two on the process host, with one backend.
 
 use syncsim_core::result::{Coverage, Outcome};
-use syncsim_executor::{PlanSource, combine_versions};
+use syncsim_executor::{Executor, PlanSource, combine_versions};
 use syncsim_generator::scenario::Scenario;
 use syncsim_project::{BuildTarget, build_project};
 use syncsim_runner::ExecutionLimits;
@@ -18,6 +18,17 @@ const SCENARIO: &str = "client_count = 5\nedit_count = 16\nduration = '2m'\n\
                         [[notebooks]]\nnotebook_count = 1\nmember_count = 5";
 
 static MIXED: Project = Project::new(DIRECTORY, BuildTarget::Native);
+
+/// Builds the projects of `workspace` that `manifest` lists.
+fn start_composite(workspace: &Workspace, manifest: String) -> Executor {
+    workspace.write_file("syncsim.toml", manifest);
+    let build = build_project(
+        &workspace.get_path(""),
+        BuildTarget::Native,
+        &Default::default(),
+    );
+    start_executor(&build.unwrap(), &[]).unwrap()
+}
 
 fn shrink_first_failure(option: (&str, &str)) -> ShrunkFailure {
     let mut executor = MIXED.start_executor(&[option]).unwrap();
@@ -142,13 +153,7 @@ fn every_host_starts_a_clone_from_the_disk_of_a_client_of_its_kind() {
     for name in ["node", "browser"] {
         manifest += &format!("[[clients]]\nname = '{name}'\nproject = '{name}'\n");
     }
-    workspace.write_file("syncsim.toml", manifest);
-    let build = build_project(
-        &workspace.get_path(""),
-        BuildTarget::Native,
-        &Default::default(),
-    );
-    let mut executor = start_executor(&build.unwrap(), &[]).unwrap();
+    let mut executor = start_composite(&workspace, manifest);
     let faults = "[devices]\nclone_count = 2\nbackup_age = '5s'\n[connectivity]\noutage_count = 6";
     let scenario = Scenario::parse(&format!("{SCENARIO}\n{faults}")).unwrap();
     let mut coverage = Coverage::default();
@@ -187,13 +192,7 @@ fn custom_model_runs_the_checks_of_every_kind() {
         workspace.write_file(&format!("{name}/engine.js"), engine);
         manifest += &format!("[[clients]]\nname = '{name}'\nproject = '{name}'\n");
     }
-    workspace.write_file("syncsim.toml", manifest);
-    let build = build_project(
-        &workspace.get_path(""),
-        BuildTarget::Native,
-        &Default::default(),
-    );
-    let mut executor = start_executor(&build.unwrap(), &[]).unwrap();
+    let mut executor = start_composite(&workspace, manifest);
     let outcome = execute_seed(&mut executor, &Scenario::parse(SCENARIO).unwrap(), 0).outcome;
     assert_contains(&format!("{outcome:?}"), "found by phone");
     assert!(!executor.get_description().checks_convergence_only);
