@@ -47,8 +47,9 @@ twice its CPU time, and each figure is one run. The seconds are those of the fir
 Five judgements with two queues each share 11 idle workers there, so each queue gets one or two. With enough of them, a first judgement takes as long as its longest execution. The thorough one of seed 206
 has 11 whole plans, and three or four rounds. The first version lacked the early results, the displacement of improbable tasks and the varied event counts. This noise hides what each of those gains.
 
-All ten judgements were equal before and after. So were 178 of 400 `release` seeds of the reference engine, 52 of them thorough, and that campaign's failures and problems. That campaign showed no gain beyond the noise, and its executions are
-shorter than the delay of a queue.
+All ten judgements were equal before and after. So were 178 of 400 `release` seeds of the reference engine, 52 of them thorough, and that campaign's failures and problems. A linked engine's executions are
+shorter than the delay of a queue, and showed no gain. On 12 workers, 200 of those seeds took 88, 59 and 61 s before, and 70, 60 and 84 s after, in alternating runs. The 400 took 50 s before, and 51 and 85 s after.
+Their slots waited for a processor for half of the time or more, so only a quiet fleet can show a small loss. The thread worked for 3% of the judgements' time.
 
 ## What remains
 
