@@ -67,6 +67,14 @@ The judgement of that seed took 0.2 to 0.4 s instead of 65 to 90 s. All eight ru
 **What remains is the late start.** The precomputation gets its slot when the other triage has ended, and the judgement waits for it. So the end is the first idle slot plus one execution, if that is
 after the verdict. In the night of 1,000 workers, that is about 31 s plus 53 s instead of 129 s (calculated). The seed's two hedges get their slots earlier, and are useless, but no rule can tell a long seed from a stalled machine.
 
+**Separate contexts.** These campaigns had `--code-sharing always`, no shrinks and no gate. Each is one run of each side on that loaded machine, with equal counts of verdicts. Only the first has a long failing seed.
+
+| Seeds | Workers | Last verdict, before | After | Repeated CPU time, before; after |
+| --- | --- | --- | --- | --- |
+| Yjs with its known bug, 8 from 710080; both sides at once | 6 | 393 s | **283 s** | 465; 651 s |
+| The same, 16 from 710000 | 8 | 46 s | 54 s | 48; 69 s |
+| The template with `bug=ack_before_sync`, 6 from 8301 | 8 | 15 s | 14 s | 19; 20 s |
+
 **Wrong guesses.**
 
 - A range of 24 seeds was to show the chain. The seed was then a sample, and its thorough judgement still ran after 110 s, although it had the precomputed result. Remainders are not precomputed.
