@@ -238,3 +238,20 @@ two-way and three-way partitions.
 
 The probe's edit follows the recovery, after which the audit ignored acknowledgements, so it rejected correct traces. It now requires that edit's acknowledgement, and compares
 the states before and after that edit separately.
+
+## Durations, expiry and drains
+
+Campaigns with a duration are in the ordinary history, and the undisturbed run is extended to their appended seeds, so no check needs an exemption. Those that expire have a log of their own, because
+every other check expects that nothing does. **Wrong guess:** a summary's problems and `unclassified_count` add up to its failures. An unshrunk failure is in both.
+
+| Run, on an overloaded machine | Result |
+| --- | --- |
+| 10 minutes, seed 52102, 5 store nodes: 156 faults, 342 expiries, 31 durations, 16 drained workers | No violation |
+| 10 minutes, seed 52101, 3 store nodes: 157 faults, 333 expiries, 31 durations, 17 drained workers | It stopped, because one campaign's counts did not change for 300 s. The replays and resends did not run, and the other checks held. |
+| 15 s, seeds 1 and 2, once each beside the earlier audit | 183 s and 183 s in all, against 180 s and 176 s |
+
+That campaign's shrink was still saving its state. Alone it takes 234 s of CPU time, for a seed of `composed_altered_log` whose execution takes 0.27 s. The limit is unchanged.
+
+After a probe's edits, the rule for `altered_log` accepted any failure if a later read was forbidden. Of 94 passing traces with an allowed state, 4 were accepted with a planted `engine_error`.
+It now needs a failure of `durability` in the probe itself, which leaves none, and still accepts every real failure of those 240 traces. A planted failure of `durability` is accepted in 2 instead of 4:
+their states are forbidden, but by the `model` oracle, which a probe omits.

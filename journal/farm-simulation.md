@@ -74,3 +74,17 @@ openraft's `quorum_loss_probe_interval` was meant to cover this, but it pauses a
 1.6 s at a time, and followers need 1.2 to 1.6 s of silence, or more if their log is behind. Now a
 leader whose append went unanswered sends only status requests, which reset no election timer, until
 one is answered. All 40 seeds take under 3 s.
+
+## The excuses for shared code and expiry
+
+The checker first excused whole classes: each verdict that shared code could have changed, each shared result after a failed audit, and the counts of an expired campaign. It now derives each
+excuse from the recorded results. Four faults were planted in the store, one at a time:
+
+| Fault | Seeds | Violations before | Now |
+| --- | --- | --- | --- |
+| An audit fails although both results are equal | 60 | 0 | 28 |
+| Two different shared results count as a failed audit, not as `nondeterminism` | 60 | 0 | 8 |
+| A discard revises every expired campaign | 30 | 0 | 2 |
+| After a failed audit, a result from separate contexts also removes equal shared ones | 60; now 260 | 0 | **0** |
+
+Whether a seed reaches the last fault was not examined. Without a fault, 500 seeds of each workload pass.

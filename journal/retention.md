@@ -60,6 +60,9 @@ limit of 8 removed rows, and a scheduler that leases too little after a discard.
 With other draws the same seed ends after 46 s. Any change of the store's requests shifts the draws, so the combination can return with another seed. A worker that leases ahead
 by the store's latency would keep its slot busy. That is not built.
 
+It is low throughput, and no stall. With both draws forced and a timeout of two hours, all of 40 seeds ended without a violation. Of their 80 waits for a team's campaigns, the median took 41 s,
+and two exceeded the timeout, with 333 s and 613 s. Unforced, none of 700 seeds reached it.
+
 ## Size
 
 [Performance](../docs/performance.md#a-year-of-nights) has the figures for 45 and 112.5 million verdicts. A third run with 225 million, on a disk, was stopped after 830 s while it was still filling: one node saves about 165,000
