@@ -17,7 +17,7 @@
 //! | `plan_sizes`, `cost_model`, `seed_costs`, `inherited_seeds` | Which seeds are long |
 //! | `memory_model`, `memory_placement`, `large_tasks` | Which workers have the memory for a task |
 //! | `open_range` | How many seeds a campaign with a duration gets |
-//! | `campaign_estimates`, `seed_times`, `duration_fit`, `pace`, `hedging`, `time_left` | When tasks will end |
+//! | `campaign_estimates`, `seed_times`, `task_prediction`, `duration_fit`, `pace`, `hedging`, `time_left` | When tasks will end |
 
 mod assignment;
 mod backlog;
@@ -65,6 +65,7 @@ mod slot;
 mod speculation;
 mod state;
 mod status;
+mod task_prediction;
 mod task_table;
 #[cfg(test)]
 mod tests;
