@@ -74,6 +74,8 @@ pub struct Job {
     pub limits: ExecutionLimits,
     /// That of the lease.
     pub allows_shared_code: bool,
+    /// Whether a search may execute several plans at once. Each of them takes memory.
+    pub allows_parallel_plans: bool,
     /// The input of the task `Batch`, or the state of an interrupted shrink task.
     pub input: Option<Payload>,
     /// The input of a gate's task.

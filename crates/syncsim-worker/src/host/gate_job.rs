@@ -229,7 +229,9 @@ impl GateJob<'_> {
     ) -> TaskQueue {
         let executor = self.executors.iter().find(|(held, _)| held == key);
         let (_, executor) = executor.expect("the slot has started each build of the job");
-        let backend = InlineBackend::new(executor.clone(), self.host.count_spare_jobs());
+        let allows_parallel_plans = self.job.allows_parallel_plans;
+        let spare_job_count = self.host.count_spare_jobs(allows_parallel_plans);
+        let backend = InlineBackend::new(executor.clone(), spare_job_count);
         let queue = match source {
             Some(source) => self
                 .host
@@ -239,7 +241,7 @@ impl GateJob<'_> {
         let host = self.host.clone();
         let purpose_times = self.purpose_times.clone();
         let observe_task = move |event: &TaskEvent| {
-            backend.set_spare_job_count(host.count_spare_jobs());
+            backend.set_spare_job_count(host.count_spare_jobs(allows_parallel_plans));
             let purpose = match event.purpose {
                 TaskPurpose::MaskedSearch => Purpose::MaskedSearch,
                 _ => purpose,

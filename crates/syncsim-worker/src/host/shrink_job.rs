@@ -88,6 +88,10 @@ impl ShrinkHost {
         let PlanSource::Seed(scenario, seed) = source else {
             return backend.into();
         };
+        // A race with a helper would start a further runner on this worker.
+        if !job.allows_parallel_plans {
+            return backend.into();
+        }
         let search = LeasedSearch {
             fleet: self.fleet.clone(),
             owner: job.owner,
@@ -113,7 +117,10 @@ impl ShrinkHost {
         let _guard = self.start_search();
         let started_at = Instant::now();
         let timeout = job.spec.shrink_timeout_millis.map(Duration::from_millis);
-        let backend = InlineBackend::new(executor.clone(), self.count_spare_jobs());
+        let backend = InlineBackend::new(
+            executor.clone(),
+            self.count_spare_jobs(job.allows_parallel_plans),
+        );
         let local_queue = TaskQueue::from(backend.clone());
         let queue = self.create_spreading_queue(backend.clone(), job, source);
         let plan = queue.resolve_plan(source)?;
@@ -126,7 +133,7 @@ impl ShrinkHost {
         let (file, state) = load_state(file, job.campaign, job.input.as_ref(), &plan);
         let mut saved_at = Instant::now();
         let mut observe_progress = |state: &ShrinkState, _: &Plan| {
-            backend.set_spare_job_count(self.count_spare_jobs());
+            backend.set_spare_job_count(self.count_spare_jobs(job.allows_parallel_plans));
             if saved_at.elapsed() >= SAVE_INTERVAL {
                 save_state(state, &file, job);
                 saved_at = Instant::now();
@@ -153,7 +160,10 @@ impl ShrinkHost {
     }
 
     /// Returns one running search's share of the cores that no job uses.
-    pub fn count_spare_jobs(&self) -> usize {
+    pub fn count_spare_jobs(&self, allows_parallel_plans: bool) -> usize {
+        if !allows_parallel_plans {
+            return 0;
+        }
         let job_count = self.running_job_count.load(Ordering::Relaxed);
         let shrink_count = self.running_shrink_count.load(Ordering::Relaxed);
         self.core_count.saturating_sub(job_count) / shrink_count

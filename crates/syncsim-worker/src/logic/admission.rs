@@ -59,10 +59,12 @@ impl WorkerLogic {
             local.was_killed = true;
             return KillHandling::RunAgain;
         }
-        if has_kernel_kill {
-            KillHandling::ReportShortage
-        } else {
+        if !has_kernel_kill {
             KillHandling::CountAttempt
+        } else if local.forbid_parallel_plans() {
+            KillHandling::RunAgain
+        } else {
+            KillHandling::ReportShortage
         }
     }
 
@@ -126,6 +128,11 @@ impl WorkerLogic {
             } else if local.select_job_seeds().count > 1 {
                 // The canceled job does not tell which of its seeds was running.
                 local.runs_single_seeds = true;
+            } else if local.forbid_parallel_plans() {
+                tracing::info!(
+                    sample.used_bytes,
+                    "memory is low; repeating a search with one plan at a time"
+                );
             } else {
                 self.report_shortage(index);
             }

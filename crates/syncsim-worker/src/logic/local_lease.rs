@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use syncsim_farm::id::SeedRange;
-use syncsim_farm::message::{BuildKey, CampaignSpec, GateTaskInput, Lease, Payload};
+use syncsim_farm::message::{BuildKey, CampaignSpec, GateTaskInput, Lease, Payload, Task};
 use syncsim_task::HelperMachines;
 
 use crate::backend::JobProgress;
@@ -27,6 +27,8 @@ pub(super) struct LocalLease {
     pub is_exclusive: bool,
     /// Whether each of its jobs has one seed.
     pub runs_single_seeds: bool,
+    /// It is true for a search, until a job of it has exceeded the worker's memory alone.
+    pub allows_parallel_plans: bool,
     /// The least memory to reserve, after a job of it was stopped for lack of memory.
     pub min_memory_bytes: u64,
 }
@@ -69,6 +71,10 @@ impl LocalLease {
         } else {
             LeaseProgress::Runnable
         };
+        let is_search = matches!(
+            lease.task,
+            Task::Shrink { .. } | Task::CheckFiles { .. } | Task::Judge { .. }
+        );
         Some(Self {
             lease,
             input,
@@ -82,6 +88,7 @@ impl LocalLease {
             was_killed: false,
             is_exclusive: false,
             runs_single_seeds: false,
+            allows_parallel_plans: is_search,
             min_memory_bytes: 0,
         })
     }
@@ -92,6 +99,11 @@ impl LocalLease {
 
     pub fn is_precomputation(&self) -> bool {
         self.lease.task.get_kind().is_precomputation()
+    }
+
+    /// Returns true if the next job may need less memory than the previous one.
+    pub fn forbid_parallel_plans(&mut self) -> bool {
+        std::mem::take(&mut self.allows_parallel_plans)
     }
 
     /// Returns the seeds of its current or next job.

@@ -551,6 +551,7 @@ impl WorkerLogic {
                 seeds: local.select_job_seeds(),
                 limits,
                 allows_shared_code: local.lease.allows_shared_code,
+                allows_parallel_plans: local.allows_parallel_plans,
                 input: local.input.clone(),
                 gate_input: local.gate_input.clone(),
                 progress: local.job_progress.clone(),

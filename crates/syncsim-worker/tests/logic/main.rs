@@ -82,7 +82,8 @@ impl Backend for FakeBackend {
     fn run_job(&self, job: Job) -> BoxFuture<'_, JobOutput> {
         let seed = job.seeds.first;
         self.started_seeds.lock().unwrap().push(seed.0);
-        let peak_bytes = Arc::new(get_peak_bytes(seed.0));
+        let plan_count = if job.allows_parallel_plans { 2 } else { 1 };
+        let peak_bytes = Arc::new(plan_count * get_peak_bytes(seed.0));
         self.jobs.lock().unwrap().push(Arc::downgrade(&peak_bytes));
         Box::pin(async move {
             tokio::time::sleep(Duration::from_millis(100)).await;

@@ -83,6 +83,25 @@ async fn task_that_does_not_fit_alone_is_returned_without_a_record() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn search_that_does_not_fit_runs_one_plan_at_a_time_before_it_is_returned() {
+    // The fake backend runs two plans at once if it may: 4 GiB for seed 620, and 8 GiB for seed 640.
+    for (seed, expected_shortages) in [
+        (620, &[][..]),
+        (640, &[640]),
+        (KERNEL_KILLED_SEED, &[KERNEL_KILLED_SEED]),
+    ] {
+        let lease = Lease {
+            task: Task::Shrink { is_early: false },
+            ..create_lease(1, seed, 1)
+        };
+        let mut leader = start_worker(3, &[lease]).await;
+        let requests = leader.confirm_until_idle().await;
+        assert_eq!(list_shortages(&requests), expected_shortages);
+        assert_eq!(leader.list_started_seeds(), [seed, seed]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn kill_counts_only_if_the_task_ran_alone() {
     for (seed, expected) in [
         (FRAGILE_SEED, (vec![600, FRAGILE_SEED, 601], vec![])),
