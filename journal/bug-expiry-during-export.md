@@ -23,7 +23,8 @@ Both failed before the fix. The first read has no regular test, because one woul
 
 **The simulated client.** The added read shifted the simulation's draws, and seed 11 of the workload with expiry failed with `build not found`. Its log showed an upload to one leader, and a submission that
 reached the next one only after that had expired the build's last campaign. The commands then upload again, as did the simulated submissions with a gate. Those without one now do so too, but only under a
-policy. The simulation therefore does not check that a claim survives an expiry under the same leader; the store's tests check that for a deletion, which uses the same function.
+policy and after a change of the term. No seed checks that a claim survives an expiry under the same leader: 120 seeds pass if the expiry ignores claims. The store's tests check that
+for a deletion, which uses the same function.
 
 ## The rest of that test
 

@@ -143,10 +143,12 @@ impl Team {
                 .upload_and_submit_with_gate(&name, &spec, &gate, &builds)
                 .await?
         } else {
+            let upload_term = self.client.get_confirmed_log_id().term;
             match self.client.submit_campaign(&name, &spec).await {
                 // A new leader knows no claim, and may expire the build's last campaign. The commands upload it again.
                 Err(ClientError::Farm(FarmError::NotFound(_)))
-                    if self.world.get_retention_policy().is_some() =>
+                    if self.world.get_retention_policy().is_some()
+                        && self.client.get_confirmed_log_id().term != upload_term =>
                 {
                     self.client.upload_and_submit(&name, &spec, &blobs).await?
                 }
