@@ -39,3 +39,31 @@ With `pairs --seed 4303 --known-seed-count 60`, 23 of the 24 campaigns that ende
 
 `scripts/benchmark-problems --seed 4301 --seed-count 300` gave 23 problems for 16 single bugs on 6c178437, and 25 with [subsearches](subsearches.md). The two further ones have 1 and 2 seeds.
 The only mixture that both runs completed had 9 and 8 problems, and the same hidden bug.
+
+## What it misses
+
+Two gated nights of 50,000 `release` seeds ran with translations and the commands of [the second table](night-second-table.md). The harmless change still gave 2 regressions among 16,450 failures,
+and 1 among 16,536. The night at 8742fc0b, without translations and with other known files, had 3 among 16,536. So the 32 small campaigns above were too few to show that the false regressions had ended.
+Each of the three recurs in a campaign of its one seed, in a few CPU seconds. [The known issue](../tests/known-issues/bugs/gate_longer_backoff_gives_regression) uses the first.
+
+| Seed | The plan on the current build | On the baseline |
+| --- | --- | --- |
+| 9617495 | A request is delayed by 2.96 s, and arrives before the retry, which is due after 3.51 s. A crash during the next compaction loses the edits that followed it. | The retry comes after 2.80 s and pushes those edits. With a delay of 2.0, 2.4 or 2.79 s, both builds fail. |
+| 9601500 | The client reconnects at 14.137 s. Its pull is delayed by 1 s, and a read during that delay lacks an own edit, 10.7 s after a restart. | It reconnects at 12.122 s. Moving the last two steps with that timer restores the order, but the read is then 8.7 s after the restart, and `view` allows 10 s. With a delay of 2.5 s and the read at 14.1 s, it fails. |
+| 9402058, a masked failure | A rule of random delays makes a response arrive at 15.019 s, before the retry at 16.617 s. | The retry fires at 14.694 s, before that response. No time of the plan lies between the two retries. |
+
+We read the traces of both builds and edited the plans by hand, but did not log the gate's own translations. There are two causes.
+
+- **All three plans delay a message, and no correction knows such a delay.** The translation and the scaled variants take a step's periods from `Action::list_durations_mut`, which has none for a message fault.
+  So the arrival of a delayed message is not among the times that keep their order with the timers, and no scaled variant changes the delay. Scaled by 0.5 to 0.9 *with* its delay, the first plan fails on the baseline in 5 of 5 cases.
+- **An oracle's deadline is no timer.** Moving a read with a timer can move it before the deadline. The second plan then needs a delay of about twice its length, which scaling by up to 1.5 would not reach.
+
+| Option, not built | Expected effect |
+| --- | --- |
+| Scale the delays of messages too | It should make the first a review, through the rule of 10 variants that fail on both builds. |
+| Take the arrivals of delayed messages from the trace, and keep their order with the timers | The first, and perhaps the third, whose random rule would have to become single delays. |
+| Try a second translation that keeps the times of the steps, and lengthens a delay by the timer's difference | The second |
+
+Each can also turn true regressions into reviews, so it needs `scripts/benchmark-gate` and a full night.
+
+**Wrong guess.** We first assumed that the translation placed the end of a delay at the step's time plus the delay, instead of at the arrival. It has no such point at all.
