@@ -76,6 +76,7 @@ impl<E: Engine> Simulation<'_, E> {
         self.record_idle_writers(disk_change_counts);
         self.wait_for_settled_timers(timeout)?;
         self.check_connection_growth(&connection_counts)?;
+        (self.checkers.transfer_allowance).record_drain_start(self.world.now);
         self.drain_events()?;
         let after_drain = self.observe_clients(&all_clients)?;
         self.check_unchanged(&at_timeout, &after_drain, start, &baseline)?;

@@ -4,6 +4,7 @@ use std::cell::RefCell;
 use std::rc::Rc;
 use std::time::Duration;
 
+use syncsim_core::contract::{Contract, TransportMode};
 use syncsim_core::engine::stream::StreamEvent;
 use syncsim_core::engine::{CloseReason, ConnectionId, Context, Event};
 use syncsim_core::id::{ClientId, NodeId};
@@ -293,6 +294,68 @@ fn download_that_restarts_forever_only_on_a_new_client_fails_recovery() {
         execution.describe_outcome().starts_with("recovery/"),
         "{:?}",
         execution.result.outcome
+    );
+}
+
+/// The author is the only client, and uploads `padding_length` bytes at 1 byte a millisecond before its edit.
+/// If `has_restart`, it does so after a crash. The quiescence period ends at about 1,300 s.
+fn execute_padded_upload(padding_length: usize, has_restart: bool) -> Execution {
+    let crash = create_crash(AUTHOR_NODE, None, UnsyncedWrites::Keep);
+    let steps = [
+        create_limit(AUTHOR, Upload, 8_000),
+        (1_000, create_edit(AUTHOR)),
+    ];
+    let mut plan = create_plan(
+        steps
+            .into_iter()
+            .chain(has_restart.then_some((2_000, crash))),
+    );
+    plan.clients.truncate(1);
+    let contract = Contract {
+        resumes_acknowledgements: true,
+        ..create_contract(TransportMode::Ordered)
+    };
+    execute_with_contract(&plan, contract, move |state, context, call| {
+        let is_before_barrier = context.get_simulator_time().as_millis() < 100_000;
+        match call {
+            Call::Event(Event::ConnectionOpened { connection, .. })
+                if context.get_node_id() == AUTHOR_NODE && is_before_barrier =>
+            {
+                context.send(connection, &vec![0; padding_length]);
+            }
+            Call::Event(Event::Message { payload, .. }) if payload.len() == padding_length => {
+                return;
+            }
+            _ => {}
+        }
+        run_correct_engine(state, context, call);
+    })
+}
+
+#[test]
+fn acknowledgement_that_a_queue_delays_until_the_drain_fails() {
+    assert_eq!(
+        execute_padded_upload(500_000, false).describe_outcome(),
+        "pass"
+    );
+    let execution = execute_padded_upload(5_000_000, false);
+    assert_eq!(
+        execution.describe_outcome(),
+        "acknowledgement/unacknowledged_edit"
+    );
+    let message = &execution.get_violation().message;
+    assert!(message.contains("only in the drain"), "{message}");
+}
+
+#[test]
+fn resumed_acknowledgement_that_a_queue_delays_until_the_drain_fails() {
+    assert_eq!(
+        execute_padded_upload(500_000, true).describe_outcome(),
+        "pass"
+    );
+    assert_eq!(
+        execute_padded_upload(5_000_000, true).describe_outcome(),
+        "acknowledgement/resumed_acknowledgement"
     );
 }
 

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use crate::id::NotebookId;
 use crate::plan::{LinkDirection, MAX_DURATION, Plan, compute_transfer_time};
 use crate::process_table::ProcessTable;
-use crate::time::VirtualDuration;
+use crate::time::{VirtualDuration, VirtualTime};
 
 /// An engine's IDs, clocks and framing of one edit.
 const METADATA_BYTES_PER_EDIT: u64 = 128;
@@ -27,6 +27,8 @@ pub(crate) struct TransferAllowance {
     links: Vec<LimitedLink>,
     /// The size of each notebook with its history. It stays empty without `links`.
     notebook_sizes: BTreeMap<NotebookId, u64>,
+    /// When the drain of settlement began. It stays `None` without `links`.
+    drain_start: Option<VirtualTime>,
 }
 
 impl TransferAllowance {
@@ -44,6 +46,7 @@ impl TransferAllowance {
         Self {
             links,
             notebook_sizes: BTreeMap::new(),
+            drain_start: None,
         }
     }
 
@@ -53,6 +56,20 @@ impl TransferAllowance {
             *self.notebook_sizes.entry(notebook).or_default() +=
                 json.len() as u64 + METADATA_BYTES_PER_EDIT;
         }
+    }
+
+    pub(in crate::execution) fn record_drain_start(&mut self, time: VirtualTime) {
+        self.drain_start = (!self.links.is_empty()).then_some(time);
+    }
+
+    /// Returns the latest time at which an edit made at `edit_time` may be acknowledged or rejected. The drain
+    /// waits for a queue of any length, so with a limited link an answer in it does not count.
+    /// The edits of probes follow that drain, and have no such deadline.
+    pub(in crate::execution) fn find_answer_deadline(
+        &self,
+        edit_time: VirtualTime,
+    ) -> Option<VirtualTime> {
+        self.drain_start.filter(|&start| edit_time < start)
     }
 
     fn count_allowed_bytes(&self, link: &LimitedLink) -> u64 {

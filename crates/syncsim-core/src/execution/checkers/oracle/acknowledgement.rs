@@ -22,7 +22,7 @@ pub(crate) fn check_edits(evidence: Evidence<'_>) -> Result<(), Box<Violation>> 
             .get_start(record.client, record.start_count);
         let is_unanswered = process.stopped_at.is_none()
             && !record.has_excuse(ExcuseReason::Revocation)
-            && find_answer_time(record, level).is_none();
+            && find_timely_answer(evidence, record, level).is_none();
         is_unanswered.then_some(level)
     };
     let mut records = evidence.ledger.get_records().iter();
@@ -32,8 +32,9 @@ pub(crate) fn check_edits(evidence: Evidence<'_>) -> Result<(), Box<Violation>> 
         return Ok(());
     };
     let message = format!(
-        "{} was never acknowledged `{level}`, although {} kept running",
+        "{} {}, although {} kept running",
         record.id,
+        describe_missing_answer(record, level),
         evidence
             .activity
             .get_table()
@@ -65,12 +66,14 @@ pub(crate) fn check_resumed_edits(
         else {
             continue;
         };
-        match find_answer_time(record, level) {
+        match find_timely_answer(evidence, record, level) {
             Some(time) => resumed_count += u64::from(time > stopped_at),
             None if record.requirement == Requirement::Required => {
                 let message = format!(
-                    "{} was never acknowledged `{level}` after {} restarted with it, although the contract has `resumes_acknowledgements`",
-                    record.id, record.client
+                    "{} {} after {} restarted with it, although the contract has `resumes_acknowledgements`",
+                    record.id,
+                    describe_missing_answer(record, level),
+                    record.client
                 );
                 let kind = Check::ResumedAcknowledgement.to_string();
                 return Err(create_violation(&kind, message, record));
@@ -302,6 +305,26 @@ pub(super) fn find_answer_time(
     .into_iter()
     .flatten()
     .min()
+}
+
+/// Like [`find_answer_time`], but returns `None` for an answer after the deadline of a plan with bandwidth limits.
+fn find_timely_answer(
+    evidence: Evidence<'_>,
+    record: &EditRecord,
+    level: AcknowledgementLevel,
+) -> Option<VirtualTime> {
+    let deadline = (evidence.transfer_allowance).find_answer_deadline(record.time);
+    find_answer_time(record, level).filter(|&time| deadline.is_none_or(|deadline| time <= deadline))
+}
+
+/// Returns the verb phrase of a message about `record`, for which [`find_timely_answer`] returns `None`.
+fn describe_missing_answer(record: &EditRecord, level: AcknowledgementLevel) -> String {
+    match find_answer_time(record, level) {
+        Some(time) => {
+            format!("was acknowledged `{level}` or rejected only in the drain, at {time}")
+        }
+        None => format!("was never acknowledged `{level}`"),
+    }
 }
 
 /// Returns false if an engine may have dropped the edit when it acknowledged it: because it has no
