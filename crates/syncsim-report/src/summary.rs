@@ -41,6 +41,9 @@ pub struct Summary {
     pub version: u32,
     /// True if every seed has a verdict and every shrink task has ended.
     pub complete: bool,
+    /// True if `--timeout` or a signal ended the analysis of the failures, so that `problems` are provisional.
+    #[serde(default)]
+    pub analysis_interrupted: bool,
     /// The number of times that a saved verdict changed to `nondeterminism`.
     pub revision: u64,
     pub seed_count: u64,

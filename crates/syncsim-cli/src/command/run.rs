@@ -177,8 +177,9 @@ fn keep_released_cpu_timeout(
 }
 
 /// Returns the saved summary of a complete campaign, unless a shared farm has revised a verdict since.
-/// If the gate is unfinished or has other inputs, or a report is lost, it analyzes the saved failures again. But it
-/// returns `None` if that needs the gate and a shared farm still has the campaign, because that farm keeps the gate.
+/// If the gate is unfinished or has other inputs, the analysis was interrupted, or a report is lost, it analyzes the
+/// saved failures again. But it returns `None` if that needs the gate and a shared farm still has the campaign, because
+/// that farm keeps the gate.
 async fn load_current_summary(
     analysis: &Analysis<'_>,
     gate: Option<&Gate>,
@@ -203,7 +204,8 @@ async fn load_current_summary(
     if let Some(error) = &file_error {
         print_warning(format_args!("{error}; writing the results again"));
     }
-    let is_current = is_gate_current && file_error.is_none();
+    let is_current =
+        is_gate_current && file_error.is_none() && !results.summary.analysis_interrupted;
     if let Some(client) = analysis.farm
         && let client = client.clone().with_deadline(analysis.deadline)
         && let Some(status) = find_saved_campaign(&client, directory, &analysis.input.spec).await?

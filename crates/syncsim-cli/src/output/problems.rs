@@ -76,6 +76,19 @@ impl ProblemAnalysis {
             )
         })
     }
+
+    /// Removes the `problem_members` of an earlier analysis from the files of those `seeds` that are no longer examples.
+    pub fn clear_stale_members(&self, directory: &Path, seeds: &[Seed]) -> CliResult<()> {
+        for &seed in seeds {
+            let path = get_relative_failure_path(seed);
+            if self.problems.iter().all(|it| it.failure_file != path)
+                && let Some(shrunk) = load_failure(&directory.join(&path))?.shrunk_failure
+            {
+                write_example_file(directory, seed, &path, &shrunk, BTreeSet::new())?;
+            }
+        }
+        Ok(())
+    }
 }
 
 /// Writes the failure file of `seed` with another shrunk plan and members to `path`, which is relative to `directory`.

@@ -30,7 +30,7 @@ use super::verdicts::copy_verdicts_with_problems;
 use crate::campaign::{CampaignInput, InterruptiblePhase};
 use crate::error::{CliError, CliResult};
 use crate::gate::GateResult;
-use crate::task::select_dispatch_options;
+use crate::task::{is_queue_interrupted, select_dispatch_options};
 
 /// Analyzes a complete campaign again, from its output directory. Its gate, if it has one, runs on this machine.
 pub async fn rewrite_results(
@@ -100,10 +100,14 @@ impl ResultWriter<'_> {
         let mut grouper = FailureGrouper::default();
         let mut sets = FailureSets::new(gate.as_ref());
         let mut shrunk_count = 0;
+        let mut former_example_seeds = Vec::new();
         failures.visit_failures(|failure| {
             grouper.add_failure(&failure);
             sets.add_failure(&failure);
             shrunk_count += u64::from(failure.shrunk_failure.is_some());
+            if !failure.problem_members.is_empty() {
+                former_example_seeds.push(failure.seed);
+            }
         })?;
         let sets = sets.into_sets();
         if let Some(gate) = &mut gate {
@@ -131,6 +135,7 @@ impl ResultWriter<'_> {
         };
         delete_masked_failures(&directory.path)?;
         analysis.write_problem_files(&directory.path)?;
+        analysis.clear_stale_members(&directory.path, &former_example_seeds)?;
         let create_file = |name| AtomicFile::create(&directory.path.join(name));
         let mut verdicts_file = create_file(VERDICTS_FILE_NAME)?;
         let mut verdict_index = VerdictIndex::default();
@@ -142,8 +147,11 @@ impl ResultWriter<'_> {
             .iter()
             .map(|problem| &problem.failure_file);
         let paths = Vec::from_iter(problem_files.map(|file| directory.path.join(file)));
+        let problem_details = create_plan_details(&paths, Ok(queue), input.spec.limits)?;
+        // Only shrunk plans are executed, and the diagrams are the last tasks of `queue`.
+        summary.analysis_interrupted = shrunk_count > 0 && is_queue_interrupted(queue);
         let details = ReportDetails {
-            problems: create_plan_details(&paths, Ok(queue), input.spec.limits)?,
+            problems: problem_details,
             groups: group_details,
             verdicts: verdict_index,
             replay_options: format_replay_options(&input.spec),

@@ -22,6 +22,7 @@ pub fn create_summary(input: &CampaignInput, status: &CampaignStatus) -> Summary
     Summary {
         version: SUMMARY_VERSION,
         complete: status.overview.state == CampaignState::Complete,
+        analysis_interrupted: false,
         revision: status.overview.revision,
         seed_count: counts.seed_count,
         min_seed_count: spec.duration.map(|duration| duration.min_seed_count),

@@ -16,6 +16,7 @@ use crate::error::{CliResult, ExitStatus};
 use crate::replay::format_divergence;
 use crate::terminal::{
     BOLD, DIM, apply_style, get_status_style, print_diagnostic, print_json, print_line,
+    print_warning,
 };
 
 /// Later problems take one line each.
@@ -67,6 +68,12 @@ pub fn print_summary(summary: &Summary, directory: &Path, is_json: bool) -> CliR
         print_json(summary)?;
     } else {
         print_line(lines.join("\n"))?;
+    }
+    if summary.complete && summary.analysis_interrupted {
+        print_warning(
+            "--timeout or a signal interrupted the analysis, so the problems, their IDs and their files are \
+             provisional. The same command, without --overwrite, repeats the analysis.",
+        );
     }
     Ok(status)
 }

@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use syncsim_farm::client::FarmClient;
 use syncsim_report::text::escape_control_characters;
-use syncsim_task::{DispatchOptions, DispatchWarning, Fallback};
+use syncsim_task::{DispatchOptions, DispatchWarning, Fallback, TaskQueue};
 
 use crate::campaign::InterruptiblePhase;
 use crate::confinement::warn_if_unconfined;
@@ -44,6 +44,11 @@ pub async fn select_dispatch_options(
             .take_if(|_| matches!(status, Ok(Ok(it)) if it.fleet.worker_count == 0));
     }
     options
+}
+
+/// Returns true if `--timeout` or a signal has ended the tasks of `queue`.
+pub fn is_queue_interrupted(queue: &TaskQueue) -> bool {
+    queue.is_past_deadline() || find_end_time().is_some_and(|time| time <= Instant::now())
 }
 
 fn report_warning(warning: DispatchWarning<'_>) {
