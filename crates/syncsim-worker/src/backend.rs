@@ -88,6 +88,14 @@ pub struct Job {
     pub helpers: HelperMachines,
 }
 
+/// Returns whether `task` executes many plans, some of which may run in parallel.
+pub(crate) fn is_search(task: Task) -> bool {
+    matches!(
+        task,
+        Task::Shrink { .. } | Task::CheckFiles { .. } | Task::Judge { .. }
+    )
+}
+
 /// Returns the build on which `task` executes, if it is a precomputation. `builds` are those of its job.
 pub(crate) fn find_precomputed_build(task: Task, builds: &[BuildKey]) -> Option<&BuildKey> {
     match task {

@@ -17,7 +17,7 @@ use super::known_hangs::BuildHangs;
 use super::memory::MemoryMeter;
 use super::metrics::WorkerMetrics;
 use super::slot::{JobResources, Slot, start_executor};
-use crate::backend::{Backend, ExchangeEvent, Job, JobOutput, MemorySample};
+use crate::backend::{Backend, ExchangeEvent, Job, JobOutput, MemorySample, is_search};
 use crate::build_error::BuildError;
 
 /// The leader may grant a returned lease again at once, so a job without its input ends this late.
@@ -139,6 +139,10 @@ impl Backend for NativeBackend {
     }
 
     fn run_job(&self, job: Job) -> BoxFuture<'_, JobOutput> {
+        // This search has exceeded the memory once, and an idle runner keeps that of its last execution.
+        if is_search(job.task) && !job.allows_parallel_plans {
+            self.slots.iter().for_each(Slot::release_all_builds);
+        }
         let builds = self.lock_builds();
         let get_build = |key| {
             builds

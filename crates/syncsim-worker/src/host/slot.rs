@@ -55,6 +55,7 @@ enum Message {
         oneshot::Sender<JobOutput>,
     ),
     ReleaseBuild(BuildKey),
+    ReleaseAllBuilds,
 }
 
 enum JobInput {
@@ -166,6 +167,11 @@ impl Slot {
     pub fn release_build(&self, key: &BuildKey) {
         _ = self.sender.send(Message::ReleaseBuild(key.clone()));
     }
+
+    /// Ends the slot's runners, after its running job.
+    pub fn release_all_builds(&self) {
+        _ = self.sender.send(Message::ReleaseAllBuilds);
+    }
 }
 
 /// Starts `build`, which runs its self-test, and checks that it has the expected environment.
@@ -212,6 +218,7 @@ impl SlotThread {
                     _ = sender.send(output);
                 }
                 Message::ReleaseBuild(key) => self.end_executors(&[key]),
+                Message::ReleaseAllBuilds => self.executors.clear(),
             }
         }
     }

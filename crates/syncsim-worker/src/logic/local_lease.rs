@@ -3,10 +3,10 @@
 use std::sync::Arc;
 
 use syncsim_farm::id::SeedRange;
-use syncsim_farm::message::{BuildKey, CampaignSpec, GateTaskInput, Lease, Payload, Task};
+use syncsim_farm::message::{BuildKey, CampaignSpec, GateTaskInput, Lease, Payload};
 use syncsim_task::HelperMachines;
 
-use crate::backend::JobProgress;
+use crate::backend::{JobProgress, is_search};
 
 pub(super) struct LocalLease {
     /// Its seeds are those without a record.
@@ -71,10 +71,7 @@ impl LocalLease {
         } else {
             LeaseProgress::Runnable
         };
-        let is_search = matches!(
-            lease.task,
-            Task::Shrink { .. } | Task::CheckFiles { .. } | Task::Judge { .. }
-        );
+        let allows_parallel_plans = is_search(lease.task);
         Some(Self {
             lease,
             input,
@@ -88,7 +85,7 @@ impl LocalLease {
             was_killed: false,
             is_exclusive: false,
             runs_single_seeds: false,
-            allows_parallel_plans: is_search,
+            allows_parallel_plans,
             min_memory_bytes: 0,
         })
     }
