@@ -43,3 +43,23 @@ Each option then ran alone, on seeds from 1100000. A further variant had `bandwi
 | Fewer seeds with queries | Rejected. An app that has queries uses them all the time. |
 
 Engines that declare neither fault keep their plans.
+
+## Result
+
+356173ad, which has both changes, ran alternately with 2cd748d4 on a quiet machine, three times, with seeds from 8000000, 8100000 and 8200000. A ratio is of the summed failures per CPU second,
+with 210 failures on `release` and 900 on `quick` for most bugs. **24 of the 33 old bugs reach 0.8, and these nine miss it:**
+
+| Bug | `release` | `quick` |
+| --- | --- | --- |
+| `backend_ack_before_write` | 0.78 | 0.77 |
+| `compaction_deletes_snapshot` | 0.76 | 0.89 |
+| `move_cycle` | 0.97 | 0.73 |
+| `portal_page_skips_backoff` | 0.66 | 0.73 |
+| `recreated_item_stays_deleted` | 0.85 | 0.76 |
+| `retry_after_close` | 0.14 | 0.10 |
+| `skipped_batch_item` | 0.92 | 0.72 |
+| `stale_response_hides_note` | 0.74 | 0.72 |
+| `upgrade_skips_backfill` | 0.94 | 0.72 |
+
+Without `bandwidth`, which changes the engine's retries, `retry_after_close` has 1.06 and 0.89, `portal_page_skips_backoff` 0.90 and 0.89, and `skipped_batch_item` 1.01 and 0.87.
+`late_snapshot_drops_edit` failed 6 of 4,800 `release` seeds and no `quick` seed in either version, so its 0.83 says little. The runs of 2cd748d4 kept fewer cores busy on average, 14 to 23 against 24 to 28, which may favor it.

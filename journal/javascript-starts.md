@@ -45,7 +45,7 @@ Figures are CPU time before over after, as the geometric mean of five to seven s
 
 ## Result
 
-The goal was 1.3 times on `quick`. With all of these, and with the guard, three runs on new seeds gave 1.17, 1.16 and 1.17; [Performance](../docs/performance.md#typescript-engines) has the stacks.
+The goal was 1.3 times on `quick`. With all of these, and with the guard, three runs on new seeds gave 1.17, 1.16 and 1.17; [the last measurements](final-measurements.md#typescript-engines) have the stacks.
 PouchDB, whose time is its server's, gained 1.04 on four seeds. On `release`, one run of the first 12,000 events of three seeds gave 1.27 for the template, 1.21 for Yjs, 1.13 for Evolu, 1.12 for RxDB, 1.10 for TinyBase,
 1.06 for Hocuspocus and 0.95 for automerge-repo. Six whole seeds of the template gave 1.04, and five of Yjs 1.14. One further seed of Yjs and one of Evolu exceeded 120 s in both builds, and are left out. All of about 500 `quick` seeds, and all those of `release`, had the trace hash of 2cd748d4.
 
