@@ -79,3 +79,4 @@ after the verdict. In the night of 1,000 workers, that is about 31 s plus 53 s i
 
 - A range of 24 seeds was to show the chain. The seed was then a sample, and its thorough judgement still ran after 110 s, although it had the precomputed result. Remainders are not precomputed.
 - The farm simulation was to cover the result of a discarded machine. It has wrong precomputed results, which the discard repairs, but it still passed when the leader attached those after the discard. A test of the store covers that.
+- The night of 1,000 workers was to take 85 s. [It took 189 s](night-final-table.md), because that seed shared its lease and was never recognized as long.
